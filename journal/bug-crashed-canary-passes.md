@@ -9,3 +9,5 @@
 - **Cost.** A job that listens while it runs can't be told from a server that has ended. It never passed a rollout that found it running, and now fails one that finds it finished too. `update NAME` still changes it.
 - **Left.** A server that has never got as far as to listen is taken for a job. So is any that has exited on a node of e60a440, which doesn't tell of lost ports.
   A crashed UDP server's next release need not listen at that port to be healthy.
+
+What was left here has ended with [declared jobs](declared-jobs.md).

@@ -8,3 +8,5 @@
 - **Test.** `life::canaries::a_failed_canary_stops_the_next_command_after_a_reclaim`.
 - **Cost.** A rollout asks a replica for the ports of each unchanged service that has been updated and has no verdict.
 - **Left.** The verdict itself stays lost, so a canary that looks well again passes, and one that was undone does not go first.
+
+What was left here has ended with [declared jobs](declared-jobs.md).

@@ -15,3 +15,5 @@
 - **Weighed.** To keep each file that was ever opened for writing. That misses tables that were never opened, a new log, and every service that is running already.
 - **Then open too.** A fifth check restored one backup by `update --copy`, undid that, and restored another. PostgreSQL served the first one's tablespace, for the reason above. `a_tablespace_that_has_never_run_*` was expected to fail.
 - **Closed.** The list is gone. [One rule](safe-updates.md) for every folder in which the program has written covers both open cases, and their tests pass.
+
+The guesses here have since given way to [paths that the operator names](named-releases.md).

@@ -30,3 +30,5 @@
   Tests: `so_it_does_if_the_first_answer_*`, `a_silent_runs_undo_*`.
 - **Left.** Tables that are named like pages or settings, or read with `O_NOATIME`, are taken for what they look like: their program's calls are those of one whose pages must change.
   `cp` looks only in the same tree. Its operator has named the very files, and clients would wait while it looked through all others.
+
+The guesses here have since given way to [paths that the operator names](named-releases.md).

@@ -71,3 +71,5 @@ A lack of memory for the new names is still found only after the stop.
 
 An independent check by a model tried a seed that was written through a mapping, an own file with a library's name, `--undo` with and without `--keep`, and a dozen slips in fleet files and updates. No file was lost.
 It found that a rehearsal misses a missing shared library, an interpreter behind `env`, and too little `--memory` beside another change, and that `--workdir /` restarted a program that had none.
+
+The guesses here have since given way to [paths that the operator names](named-releases.md).

@@ -9,18 +9,20 @@ use control::client::{Cluster, Launch};
 use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use control::home::Home;
 use image::BlobStore;
+use model::NamedPaths;
 use wire::{ServiceName, ServiceSpec};
 
 use crate::differences::differences;
 use crate::fleet_file::{self, Line, files_id};
 use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
+use crate::overrides::OverrideOptions;
 use crate::program::{Inputs, scratch_blobs};
-use crate::rollout::{Pace, Place, Rollout, Step};
+use crate::rollout::{Pace, Place, Rollout, Step, require_no_restart};
 use crate::run::ServiceOptions;
 use crate::system_files;
 use crate::text_file::read_lines;
-use crate::update::{OverrideOptions, fetch_listings, keep_unchanged_files, keep_unchanged_options};
+use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options, lacks_its_files};
 
 /// Run the services in a file that don't exist yet, and update those whose lines have changed
 #[derive(clap::Args)]
@@ -116,7 +118,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             show(cluster, fleet, plan, &blobs).await?;
             return rollout.rehearse().await;
         } else if !allow_restart {
-            require_no_restart(fleet, outdated)?;
+            require_no_restart(fleet, outdated, "--dry-run shows why, and ")?;
         }
         rollout.rehearse().await?;
         remove_abandoned(cluster, abandoned).await?;
@@ -186,12 +188,13 @@ async fn compare(
         Services::from_iter(fleet.services.values().filter(|it| !it.is_pending()).map(|it| (it.name, it)));
     let mut differing = Vec::new();
     for entry in entries {
+        overrides.paths.apply_to(&mut entry.spec.named_paths);
         let (place, name) = (&entry.place, entry.options.name);
         match running.get(&name) {
             Some(service)
                 if service.spec != SpecDigest::of(&entry.spec)
                     || *refresh_system
-                    || overrides.are_given() =>
+                    || !overrides.overwrite.is_empty() =>
             {
                 differing.push((*service, entry))
             }
@@ -231,7 +234,11 @@ async fn compare(
             anyhow::Ok(())
         };
         compared.await.with_context(|| place.clone())?;
-        keep_unchanged_options(fleet, service, old, spec, overrides);
+        keep_unchanged_options(old, spec);
+        // A line that lacks a --keep doesn't give up the data under it.
+        spec.named_paths = NamedPaths { keep: old.named_paths.keep.clone(), ..NamedPaths::default() };
+        [&options.paths, &overrides.paths].into_iter().for_each(|it| it.apply_to(&mut spec.named_paths));
+        overrides.apply_to(old, spec, lacks_its_files(fleet, service));
     }
     Ok(old_specs)
 }
@@ -275,20 +282,6 @@ async fn show(cluster: &Cluster, fleet: &Fleet, plan: &Plan<'_>, blobs: &BlobSto
     let [new, updated, unchanged] = [plan.launches.len(), plan.outdated.len(), plan.unchanged.len()];
     println!("{new} to start, {updated} to update ({restarts} with a restart), {unchanged} unchanged");
     Ok(())
-}
-
-fn require_no_restart(fleet: &Fleet, outdated: &[Step]) -> Result<()> {
-    let mut restarted = outdated.iter().filter(|it| it.restarts(fleet));
-    let Some(Step { place, service, .. }) = restarted.next() else { return Ok(()) };
-    let others = match restarted.count() {
-        0 => String::new(),
-        count => format!(" and {count} more"),
-    };
-    bail!(
-        "{place}nothing is changed, since {}{others} would restart, and lose all that is in memory. \
-         --dry-run shows why, and --allow-restart goes ahead",
-        service.name
-    )
 }
 
 fn sort_out<'a>(fleet: &'a Fleet, entries: &'a [Entry], old_specs: &'a Specs) -> Result<Plan<'a>> {

@@ -81,15 +81,16 @@ async fn copy_in(
     let (fleet, service) = (&survey.fleet, survey.service(name)?);
     if let Some(node) = fleet.node_without_guards(service).filter(|_| !overwrite) {
         bail!(
-            "nothing is copied, since the release of {node} can't tell whether that would replace the program's data: \
+            "nothing is copied, since the release of {node} would only guess whether that replaces the program's data: \
              upgrade that node first. With --overwrite, each file that the copy has is replaced unchecked"
         );
     }
-    let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
+    let ((spec, _), (blobs, _folder)) = (cluster.details(fleet, service).await?, scratch_blobs()?);
+    let (program, rules) = (spec.program, model::FileRules::new(&spec.named_paths, &Default::default()));
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
     let (files, hard_links) = list_files(owners, &program, source, &blobs)?;
     let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));
-    let (hash, size) = blobs.ingest(&postcard::to_stdvec(&(&changes, hard_links))?[..], None)?;
+    let (hash, size) = blobs.ingest(&postcard::to_stdvec(&(&changes, hard_links, rules))?[..], None)?;
     let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));
     let stock = cluster.stock(fleet, service, &needed, &blobs).await?;
 

@@ -47,6 +47,8 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
     let (program, size) = (&spec.program, |bytes| Some(ByteSize(bytes).to_string()));
     let (health, length) = (&spec.health, |it: Option<Duration>| it.map(|length| format!("{length:?}")));
     let destinations = Vec::from_iter(spec.connect_to.iter().map(ToString::to_string));
+    let paths =
+        |it: &BTreeSet<String>| (!it.is_empty()).then(|| Vec::from_iter(it.iter().cloned()).join(" "));
     let options = [
         ("command", Some(format!("{:?}", program.command))),
         ("--connect-to", Some(if destinations.is_empty() { "any".into() } else { destinations.join(",") })),
@@ -64,12 +66,14 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--image", program.image.as_ref().map(|image| image.id.clone())),
         ("--image's HOME", program.account().home),
         ("--job", Some(spec.is_job.to_string())),
+        ("--keep", paths(&spec.named_paths.keep)),
         ("--mac-address", program.identity.mac_address.map(|address| address.to_string())),
         ("--memory", size(program.memory)),
         ("--no-patching", Some(program.forbids_patches.to_string())),
         ("--on-unhealthy", Some(spec.on_unhealthy.to_string())),
         ("--pid-file", program.pid_file.clone()),
         ("--refresh-system", program.tree.map(|tree| format!("{:.12}", tree.to_string()))),
+        ("--release", paths(&spec.named_paths.release)),
         ("--replicas", Some((spec.replicas as usize).to_string())),
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),

@@ -1,27 +1,97 @@
-//! Keeping a `--keep` from being dropped, and an `--overwrite` that does nothing from passing for done.
+//! The options that say which files an update may change. No `--keep` may be dropped unnoticed, and no `--overwrite`
+//! that does nothing may pass for done.
 
+use std::collections::BTreeSet;
 use std::io::{self, Seek};
 
 use anyhow::{Context, Result, ensure};
 use control::client::Cluster;
 use control::fleet::{Fleet, Service};
 use image::{BlobStore, listing};
-use model::{CopiedContent, CopiedFile, Override, ServiceName, ServiceSpec};
+use model::{CopiedContent, CopiedFile, NamedPaths, Overrides, ServiceName, ServiceSpec};
 
+use crate::program::parse_path;
 use crate::update::lacks_its_files;
 
-/// An update that overtakes another brings that one's files too, but with only its own overrides.
+const NONE: &str = "none";
+
+#[derive(clap::Args)]
+pub struct PathOptions {
+    /// Let updates change this file or folder though the program has written files; saved, and repeatable.
+    /// `none` forgets the earlier ones
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute_or_none)]
+    release: Vec<String>,
+    /// Have updates leave this file or folder as it is, whatever they bring there; saved, and repeatable.
+    /// `none` forgets the earlier ones
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute_or_none)]
+    keep: Vec<String>,
+}
+
+impl PathOptions {
+    /// A path that is named leaves the other list. One that both options name is kept.
+    pub fn apply_to(&self, NamedPaths { release, keep }: &mut NamedPaths) {
+        let name = |given: &[String], own: &mut BTreeSet<String>, other: &mut BTreeSet<String>| {
+            if given.iter().any(|it| it == NONE) {
+                own.clear();
+            }
+            own.extend(given.iter().filter(|it| *it != NONE).cloned());
+            other.retain(|it| !given.contains(it));
+        };
+        name(&self.release, release, keep);
+        name(&self.keep, keep, release);
+    }
+}
+
+/// Those of `update` and `apply`.
+#[derive(clap::Args)]
+pub struct OverrideOptions {
+    #[command(flatten)]
+    pub paths: PathOptions,
+    /// Change this file, or those in this folder, this once and whatever the program has written; repeatable
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
+    pub overwrite: Vec<String>,
+}
+
+impl OverrideOptions {
+    /// For a spec that follows `old`. Files that are not brought again stay under the overrides that they came with.
+    pub fn apply_to(&self, old: &ServiceSpec, new: &mut ServiceSpec, lacks_its_files: bool) {
+        let are_needed =
+            new.program.files() != old.program.files() || !self.overwrite.is_empty() && lacks_its_files;
+        // Of two that are typed together the safer counts, and a new --keep goes before an earlier --overwrite.
+        let is_newly_kept = |path: &String| {
+            self.paths.keep.contains(path)
+                || new.named_paths.keep.contains(path) && !old.named_paths.keep.contains(path)
+        };
+        let overwrite = self.overwrite.iter().filter(|path| !is_newly_kept(path)).cloned().collect();
+        new.overrides =
+            if are_needed { Overrides::new(overwrite, &new.named_paths) } else { old.overrides.clone() };
+        new.overrides.overwrite.retain(|path| !is_newly_kept(path));
+    }
+}
+
+fn parse_absolute_or_none(text: &str) -> Result<String, &'static str> {
+    if text == NONE { Ok(text.to_owned()) } else { parse_absolute(text) }
+}
+
+fn parse_absolute(text: &str) -> Result<String, &'static str> {
+    let names = Vec::from_iter(text.split('/').filter(|name| !matches!(*name, "" | ".")));
+    match text.starts_with('/') && !names.contains(&"..") {
+        true => parse_path(&format!("/{}", names.join("/"))),
+        false => Err("give the path from the root of the service's files, such as /app/data"),
+    }
+}
+
+/// An update that overtakes another brings that one's files too, but by its own rules.
 pub async fn require_pending_keeps(
     cluster: &Cluster,
     fleet: &Fleet,
     service @ &Service { name, .. }: &Service,
     (old, new): (&ServiceSpec, &ServiceSpec),
 ) -> Result<()> {
-    let is_dropped = |path: &&String| {
-        new.overrides.of(path) != Some(Override::Keep) && !new.overrides.overwrites_by_name(path)
-    };
+    let [before, after] = [old, new].map(ServiceSpec::file_rules);
+    let is_dropped = |path: &&String| !after.keeps(path) && !after.overwrites_by_name(path);
     let dropped =
-        String::from_iter(old.overrides.keep.iter().filter(is_dropped).map(|it| format!(" --keep {it}")));
+        String::from_iter(before.named.keep.iter().filter(is_dropped).map(|it| format!(" --keep {it}")));
     if dropped.is_empty() {
         return Ok(());
     }
@@ -52,7 +122,8 @@ pub async fn require_as_brought(
     blobs: &BlobStore,
 ) -> Result<()> {
     // The last update has overwritten its own.
-    let is_news = |path: &String| named.contains(path) && !spec.overrides.overwrites_by_name(path);
+    let rules = spec.file_rules();
+    let is_news = |path: &String| named.contains(path) && !rules.overwrites_by_name(path);
     for file in listing::unstow(&spec.program, blobs)?.copies.iter().filter(|it| is_news(&it.path)) {
         let path = &file.path;
         ensure!(

@@ -12,6 +12,7 @@ use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::health_options::HealthArguments;
 use crate::operator::{cell, with_cluster};
+use crate::overrides::PathOptions;
 use crate::program::{Inputs, ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
 
@@ -52,6 +53,8 @@ pub struct ServiceOptions {
     pub address: Option<std::net::Ipv4Addr>,
     #[command(flatten)]
     pub policies: Policies,
+    #[command(flatten)]
+    pub paths: PathOptions,
     #[command(flatten)]
     pub program: ProgramOptions,
 }
@@ -116,6 +119,7 @@ impl ServiceOptions {
         let mut spec =
             ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
         self.policies.apply_to(&mut spec)?;
+        self.paths.apply_to(&mut spec.named_paths);
         spec.millicores = self.program.millicores;
         Ok(spec)
     }

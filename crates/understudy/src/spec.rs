@@ -14,7 +14,7 @@ use crate::fleet_file::{self, files_id};
 use crate::operator::with_cluster;
 use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
 use crate::selector::Selector;
-use crate::update::{OverrideOptions, fetch_listings, keep_unchanged_files, keep_unchanged_options};
+use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options};
 
 /// Print a service's options, or those of all, as lines that `apply` reads
 #[derive(clap::Args)]
@@ -63,7 +63,8 @@ pub fn main(home: &Home, Arguments { name, selector }: Arguments) -> Result<()> 
                 && keep_unchanged_files(cluster, &fleet, service, held, new, &blobs).await.is_ok()
             {
                 new.program.tree = held.program.tree;
-                keep_unchanged_options(&fleet, service, held, new, &OverrideOptions::default());
+                new.overrides.clone_from(&held.overrides);
+                keep_unchanged_options(held, new);
             }
             let words = words(service, held, new.as_ref() == Some(held));
             writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
@@ -103,6 +104,7 @@ fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<Stri
         on_unhealthy,
         labels,
         is_job,
+        named_paths,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -122,6 +124,8 @@ fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<Stri
     line.add("health-retries", retries);
     line.add("health-start-period", start_period.map(length));
     line.add("on-unhealthy", unusual(*on_unhealthy));
+    line.add("release", &named_paths.release);
+    line.add("keep", &named_paths.keep);
     line.add_program(program, names_origins);
     line.0
 }

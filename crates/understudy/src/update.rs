@@ -11,14 +11,14 @@ use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
 use futures::{StreamExt, stream};
 use image::{BlobStore, listing};
-use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
+use model::{ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
 use crate::drain::REMIND_EVERY;
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
-use crate::overrides::{require_as_brought, require_pending_keeps};
-use crate::program::{Inputs, ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
-use crate::rollout::{CALLS_AT_ONCE, Pace, Place, Rollout, Step};
+use crate::overrides::{OverrideOptions, require_as_brought, require_pending_keeps};
+use crate::program::{Inputs, ProgramOptions, only_after_dashes, scratch_blobs};
+use crate::rollout::{CALLS_AT_ONCE, Pace, Place, Rollout, Step, require_no_restart};
 use crate::run::Policies;
 use crate::selector::Selector;
 use crate::system_files;
@@ -27,16 +27,16 @@ use crate::system_files;
 #[derive(clap::Args)]
 #[command(mut_arg("command", only_after_dashes))]
 #[command(after_help = "\
-What is not named stays as it is. Limits change at once. Anything else restarts the program.
-A new image or copy replaces the files that the old one brought. But in a folder where the program has written, only
-executables and libraries change without --overwrite.
+What is not named stays as it is. Limits change at once. Anything else restarts the program, which takes --allow-restart.
+A new image or copy replaces the files that the old one brought. But once the program has written a file, only the
+paths change that --release has named.
 With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
 
 Examples:
   understudy update kv --memory 8G
-  understudy update db -- mariadbd --user=mysql --max-connections=500
-  understudy update db --undo
-  understudy update -l region=west --copy release2:/app")]
+  understudy update db --allow-restart -- mariadbd --user=mysql --max-connections=500
+  understudy update db --undo --allow-restart
+  understudy update -l region=west --copy release2:/app --release /app --keep /app/data --allow-restart")]
 pub struct Arguments {
     #[arg(required_unless_present = "selector", conflicts_with = "selector")]
     name: Option<ServiceName>,
@@ -45,6 +45,11 @@ pub struct Arguments {
     /// Go back to the options that it had before the last update
     #[arg(long, conflicts_with_all = ["selector", "unset", "refresh_system", "Policies", "HealthArguments", "ProgramOptions"])]
     undo: bool,
+    /// Let it end a running program, which loses its memory and connections
+    // Lets a new command, variable or file take effect. Off because nothing brings a program's memory back after a
+    // slip. See journal/named-releases.md.
+    #[arg(long)]
+    allow_restart: bool,
     /// Give it the system files that its primary's machine has now, with their patches
     // Brings in patches and new packages. Off because it restarts the program on other libraries. Turn it on
     // after the nodes were patched. See journal/one-tree.md.
@@ -65,33 +70,9 @@ pub struct Arguments {
     program: ProgramOptions,
 }
 
-#[derive(clap::Args, Default)]
-pub struct OverrideOptions {
-    /// Change this file, or those in this folder, though the program has written there; repeatable
-    #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
-    overwrite: Vec<String>,
-    /// Leave this file or folder as it is, whatever the new image or copy has there; repeatable
-    #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
-    keep: Vec<String>,
-}
-
-impl OverrideOptions {
-    pub fn are_given(&self) -> bool {
-        !(self.overwrite.is_empty() && self.keep.is_empty())
-    }
-}
-
-fn parse_absolute(text: &str) -> Result<String, &'static str> {
-    let names = Vec::from_iter(text.split('/').filter(|name| !matches!(*name, "" | ".")));
-    match text.starts_with('/') && !names.contains(&"..") {
-        true => parse_path(&format!("/{}", names.join("/"))),
-        false => Err("give the path from the root of the service's files, such as /app/data"),
-    }
-}
-
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let ((blobs, _folder), mut inputs) = (scratch_blobs()?, Inputs::default());
-    let Arguments { name, grace, pace, .. } = arguments;
+    let Arguments { name, grace, pace, allow_restart, .. } = arguments;
     // Before `with_cluster`, which may leave the registry's network.
     arguments.program.read_image(&mut inputs, &blobs)?;
     with_cluster(home, async |cluster| {
@@ -123,6 +104,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             }
         });
         let steps = Vec::from_iter(steps);
+        if !allow_restart {
+            require_no_restart(fleet, &steps, "")?;
+        }
         if name.is_some() && !pace.is_given() {
             return update_one(cluster, fleet, &steps[0], grace, &blobs).await;
         }
@@ -133,8 +117,16 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             Step { place: Place(None), service, old: spec, new: spec, reserve: service.reserve }
         }));
         let (unchanged, steps) = (&unchanged, &steps);
-        let rollout =
-            Rollout { cluster, fleet, steps, unchanged, pace, grace, allows_restart: true, blobs: &blobs };
+        let rollout = Rollout {
+            cluster,
+            fleet,
+            steps,
+            unchanged,
+            pace,
+            grace,
+            allows_restart: allow_restart,
+            blobs: &blobs,
+        };
         rollout.rehearse().await?;
         rollout.run("").await?;
         println!("{} updated, {} unchanged", steps.len(), unchanged.len());
@@ -162,6 +154,10 @@ async fn update_one(
         require_unfinished(cluster, service).await?;
     }
     println!("{} {outcome}", service.name);
+    let kept = Vec::from_iter(new.file_rules().named.keep.intersection(&old.named_paths.keep).cloned());
+    if new.program.files() != old.program.files() && !kept.is_empty() {
+        eprintln!("an earlier --keep still holds for {}", kept.join(", "));
+    }
     Ok(())
 }
 
@@ -210,7 +206,7 @@ impl Reviser<'_> {
         spec.program = match with_files(cluster, fleet, service, &spec.program, blobs).await {
             Err(error) if is_unfinished(fleet, service) => bail!(
                 "the last update of {name} is unfinished, and no node gives its files ({error:#}). If a recovery has \
-                 lost them, give up that update with `understudy update {name} --undo`, or with `understudy apply`"
+                 lost them, give up that update with `understudy update {name} --undo --allow-restart`, or with `understudy apply`"
             ),
             program => program?,
         };
@@ -234,7 +230,13 @@ impl Reviser<'_> {
             system_files::refresh(cluster, fleet, service, &mut spec.program, began).await?;
         }
         keep_unchanged_files(cluster, fleet, service, old, &mut spec, blobs).await?;
-        keep_unchanged_options(fleet, service, old, &mut spec, overrides);
+        keep_unchanged_options(old, &mut spec);
+        // An undo changes the same paths as its update, and must leave the same ones.
+        if spec.program.files() != old.program.files() {
+            spec.named_paths.clone_from(&old.named_paths);
+        }
+        overrides.paths.apply_to(&mut spec.named_paths);
+        overrides.apply_to(old, &mut spec, lacks_its_files(fleet, service));
         let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
         if !overrides.overwrite.is_empty() && spec.program.files() == old.program.files() && is_settled {
             require_as_brought(cluster, *name, &spec, &overrides.overwrite, blobs).await?;
@@ -321,15 +323,9 @@ pub async fn keep_unchanged_files(
     Ok(())
 }
 
-/// Keeps a spec from differing in the order of its variables, in a default that is spelt out, in where the same files
-/// came from, or in overrides that no file needs.
-pub fn keep_unchanged_options(
-    fleet: &Fleet,
-    service: &Service,
-    old: &ServiceSpec,
-    new: &mut ServiceSpec,
-    OverrideOptions { overwrite, keep }: &OverrideOptions,
-) {
+/// Keeps a spec from differing in the order of its variables, in a default that is spelt out, or in where the same
+/// files came from.
+pub fn keep_unchanged_options(old: &ServiceSpec, new: &mut ServiceSpec) {
     if new.program.variables() == old.program.variables() {
         new.program.env.clone_from(&old.program.env);
     }
@@ -339,11 +335,6 @@ pub fn keep_unchanged_options(
     if new.program.listing == old.program.listing {
         new.program.origins.clone_from(&old.program.origins);
     }
-    let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone(), disregards_logs: false };
-    let are_needed = new.program.files() != old.program.files()
-        || !given.is_empty() && lacks_its_files(fleet, service)
-        || !keep.is_empty() && is_unfinished(fleet, service);
-    new.overrides = if are_needed { given } else { old.overrides.clone() };
 }
 
 /// Whether the files of its last update were refused after its program had stopped.
@@ -401,14 +392,6 @@ pub async fn make_update(
 /// Refuses what can be told to be wrong without asking a replica.
 pub fn check_options(fleet: &Fleet, service: &Service, old: &ServiceSpec, spec: &ServiceSpec) -> Result<()> {
     let (health, name) = (fleet.health(service), service.name);
-    if let Some(node) =
-        fleet.node_without_guards(service).filter(|_| spec.program.files() != old.program.files())
-    {
-        bail!(
-            "the files of {name} are left as they are, since the release of {node} may destroy what the program has \
-             written: upgrade that node first"
-        );
-    }
     if spec.program.memory < old.program.memory && spec.same_program(old) && !service.intent.stopped {
         ensure!(
             spec.program.memory >= health.memory(),

@@ -136,6 +136,15 @@ pub fn check_fixed_options(
     old: &ServiceSpec,
     new: &ServiceSpec,
 ) -> Result<(), String> {
+    if let Some(node) =
+        fleet.node_without_guards(service).filter(|_| new.program.files() != old.program.files())
+    {
+        return Err(format!(
+            "the files of {} are left as they are, since the release of {node} would guess which of them belong with \
+             what the program has written: upgrade that node first",
+            service.name
+        ));
+    }
     fleet.require_known_options(service.name, new)?;
     // A record that was reclaimed has only the features that were granted.
     let asked = new.program.cpu_features.as_deref();

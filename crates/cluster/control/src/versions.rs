@@ -29,9 +29,9 @@ impl Versions {
         (self.oldest_state..=self.newest_state).contains(&state)
     }
 
-    /// The first release checks no `cp`, and takes `--overwrite` of a folder for each written file in it.
+    /// Earlier releases guess from its name whether a file may change.
     pub fn guards_files(&self) -> bool {
-        self.protocol > 5
+        self.protocol >= 7
     }
 
     /// Whether it has all of [`model::ServiceSpec`]'s fields.

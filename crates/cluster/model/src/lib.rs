@@ -26,7 +26,7 @@ pub use health::{Check, Condition, HealthOptions, Schedule};
 pub use identity::{MacAddress, MachineIdentity, Sysctl};
 pub use labels::Labels;
 pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
-pub use overrides::{Override, Overrides};
+pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{
     Counters, CpuTime, Details, Exit, FirstFiles, Logs, MemberReport, ProgramState, ReplicaRole, Report,

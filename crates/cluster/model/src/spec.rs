@@ -23,7 +23,7 @@ pub struct ServiceSpec {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connect_to: Vec<crate::Destination>,
     /// For the update that brought the program's files.
-    #[serde(default, skip_serializing_if = "crate::Overrides::is_empty")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub overrides: crate::Overrides,
     #[serde(default, skip_serializing_if = "crate::HealthOptions::is_unset")]
     pub health: crate::HealthOptions,
@@ -34,6 +34,8 @@ pub struct ServiceSpec {
     /// Whether its program is meant to finish, so that an exit with 0 is success.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_job: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub named_paths: crate::NamedPaths,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -52,7 +54,15 @@ impl ServiceSpec {
 
     /// One of its options that release 0.3 doesn't know, and would drop.
     pub fn option_of_protocol_7(&self) -> Option<&'static str> {
-        self.is_job.then_some("--job")
+        let crate::NamedPaths { release, keep } = &self.named_paths;
+        let options =
+            [("--job", self.is_job), ("--release", !release.is_empty()), ("--keep", !keep.is_empty())];
+        options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
+    }
+
+    /// For the update that brings the program's files.
+    pub fn file_rules(&self) -> crate::FileRules {
+        crate::FileRules::new(&self.named_paths, &self.overrides)
     }
 
     /// The operator's options, and with no check among them, the image's too.

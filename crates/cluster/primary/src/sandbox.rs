@@ -111,13 +111,11 @@ pub trait Sandbox {
     fn require_files(&mut self, _setup: &Self::Setup) {}
 
     /// Stores the list of changes from the files of `old` to those of `new` and its `setup`, for [`operations::Operation::Rebase`].
-    /// `may_have_answered` says whether a client may have heard from the program in its last run.
     fn prepare_rebase(
         &mut self,
         old: &ServiceSpec,
         new: &ServiceSpec,
         setup: &Self::Setup,
-        may_have_answered: bool,
     ) -> Result<Listing>;
 
     /// Has an imported image show other system files, before it is restored. Returns lines for the log.

@@ -199,8 +199,7 @@ impl<S: Sandbox> Primary<S> {
         let Life::Stopped(stop) = &ledger.life else { unreachable!("only a stopped program is rebased") };
         let (spec, revision) = (Box::new(stop.saved.spec.clone()), stop.saved.intent.revision);
         let setup = stop.setup.as_ref().expect("no step is taken without it");
-        let may_have_answered = ledger.has_spoken && !ledger.health.is_silent;
-        let listing = self.sandbox.prepare_rebase(&ledger.spec, &spec, setup, may_have_answered)?;
+        let listing = self.sandbox.prepare_rebase(&ledger.spec, &spec, setup)?;
         let ticket = self.take_step(revision, Step::Rebase, Operation::Rebase { listing });
         self.ledger.life.move_stop(|stop| Life::Rebasing { stop, ticket, spec });
         Ok(())

@@ -305,21 +305,13 @@ impl primary::Sandbox for Program {
         setup.program.blobs_and_tree().for_each(|blob| self.image_mut().need_blob(blob));
     }
 
-    fn prepare_rebase(
-        &mut self,
-        old: &ServiceSpec,
-        new: &ServiceSpec,
-        setup: &Setup,
-        may_have_answered: bool,
-    ) -> Result<Listing> {
+    fn prepare_rebase(&mut self, old: &ServiceSpec, new: &ServiceSpec, setup: &Setup) -> Result<Listing> {
         let (sandbox, blobs) = (self.expect_running(), &setup.blobs);
         let mut old = Setup { program: unstow(&old.program, blobs)?, ..setup.clone() };
         // The new files may need the new limit.
         old.program.memory = old.program.memory.max(new.program.memory);
         let changes = sandbox::base::changes(&old.program, &setup.program, sandbox.first_files(), blobs)?;
-        let mut files = FileUpdate { overrides: new.overrides.clone(), ..changes };
-        // The command asked that before the stop, and the program may have answered during its grace.
-        files.overrides.disregards_logs &= !may_have_answered;
+        let files = FileUpdate { rules: new.file_rules(), ..changes };
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
         setup.program.blobs_and_tree().chain([hash]).for_each(|blob| sandbox.image_mut().need_blob(blob));
         sandbox.expect_update(&files);

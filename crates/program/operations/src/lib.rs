@@ -21,9 +21,12 @@ pub const MAX_PIECE: usize = 28 << 10;
 pub const MAX_LISTED: usize = 64;
 /// How the objection to a change ends if `--overwrite` must name the very file, and if nothing allows it.
 pub const WAS_WRITTEN: &str = "the program has written it, or opened it for writing";
-/// What follows the path in one about data that may belong with a written file. That one's path comes next.
-pub const WAS_READ: &str = "the program has read it, and has changed ";
 pub const WOULD_BE_DELETED: &str = ", which is the program's and would be deleted";
+/// How one begins whose `--release` folder has a written file. Another line then says what to keep.
+pub const RELEASE_HOLDS: &str = "its release holds ";
+/// What comes before the path with which an objection ends, if that option would settle it.
+pub const TAKES_RELEASE: &str = ", which takes --release ";
+pub const TAKES_KEEP: &str = ", which takes --keep ";
 
 state::id! {
     /// Chosen at random by the operator. That of an [`Operation::Exec`] also names its session.
@@ -201,8 +204,7 @@ pub struct FileUpdate {
     pub of_system: BTreeSet<String>,
     /// The paths of each file of the new base that has several.
     pub hard_links: Vec<Vec<String>>,
-    #[serde(serialize_with = "model::Overrides::serialize_whole")]
-    pub overrides: model::Overrides,
+    pub rules: model::FileRules,
 }
 
 /// Of the files that Java loads classes from.

@@ -6,7 +6,7 @@ use abi::Errno;
 use image::Image;
 use kernel::Backing;
 use kernel::fs::{Base, FileSource};
-use model::Overrides;
+use model::FileRules;
 use operations::FileUpdate;
 
 use crate::archive::load_files;
@@ -14,16 +14,14 @@ use crate::base::{self, BaseFiles};
 use crate::{Sandbox, Setup};
 
 /// What speaks against going from one setup to the other, a line for each.
-pub fn rehearse(old: &Setup, new: &Setup, overrides: Overrides, image: &Image) -> io::Result<Vec<String>> {
+pub fn rehearse(old: &Setup, new: &Setup, rules: FileRules, image: &Image) -> io::Result<Vec<String>> {
     // A program that has never started has nothing to lose.
     if !Sandbox::can_restore(image) {
         return Ok(Vec::new());
     }
     let (mut kernel, base) = load_files(&old.program, &old.blobs, image)?;
-    let update = FileUpdate {
-        overrides,
-        ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)?
-    };
+    let update =
+        FileUpdate { rules, ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)? };
     let mut source = Source { image, base, failure: None };
     source.base.offer(&update);
     let objections = kernel.rehearse(&mut source, &update, &new.launch(), new.program.may_be_i386());

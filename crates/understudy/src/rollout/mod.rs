@@ -138,6 +138,21 @@ impl Step<'_> {
     }
 }
 
+/// `advice` comes before the option that goes ahead.
+pub fn require_no_restart(fleet: &Fleet, steps: &[Step], advice: &str) -> Result<()> {
+    let mut restarted = steps.iter().filter(|it| it.restarts(fleet));
+    let Some(Step { place, service, .. }) = restarted.next() else { return Ok(()) };
+    let others = match restarted.count() {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    bail!(
+        "{place}nothing is changed, since {}{others} would restart, and lose all that is in memory. \
+         {advice}--allow-restart goes ahead",
+        service.name
+    )
+}
+
 pub struct Rollout<'a> {
     pub cluster: &'a Cluster,
     /// As it was when the steps were planned.

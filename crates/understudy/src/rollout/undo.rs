@@ -4,12 +4,12 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use control::api::Change;
-use control::fleet::{Fleet, Service, SpecDigest};
+use control::fleet::{Fleet, SpecDigest};
 use futures::{StreamExt, stream};
 use image::listing;
-use model::{OnUnhealthy, ProgramState, RestartPolicy, ServiceSpec};
+use model::{FileRule, Overrides, ProgramState, ServiceSpec};
 
 use super::trial::Failure;
 use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
@@ -43,7 +43,7 @@ impl Rollout<'_> {
                 {
                     format!(
                         "It has had clients since, and is left running. To go back, which loses its memory: \
-                     `understudy update {name} --undo`."
+                     `understudy update {name} --undo --allow-restart`."
                     )
                 }
                 _ => match self.undo(taken).await {
@@ -55,7 +55,7 @@ impl Rollout<'_> {
                     }
                     Ok(()) => "Its update is undone.".to_owned(),
                     Err(error) => format!(
-                        "Its update could not be undone: {error:#}\nTo go back: `understudy update {name} --undo`."
+                        "Its update could not be undone: {error:#}\nTo go back: `understudy update {name} --undo --allow-restart`."
                     ),
                 },
             };
@@ -104,13 +104,17 @@ impl Rollout<'_> {
         if let Some(listing) = step.old.program.listing {
             self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
-        let mut spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
+        // The program may have written anything since, so nothing is overwritten.
+        let mut spec = ServiceSpec { overrides: Overrides::default(), ..step.old.clone() };
         if step.old.program.files() != step.new.program.files() {
+            spec.named_paths.clone_from(&step.new.named_paths);
+            spec.overrides = Overrides::new(Vec::new(), &spec.named_paths);
+            let saved = spec.file_rules();
+            if let Some(path) = step.new.overrides.overwrite.iter().find(|it| saved.keeps(it)) {
+                bail!("{path} was overwritten, and its --keep would leave it so");
+            }
             let written =
                 self.cluster.written_in_the_way(fleet, service, (step.new, &spec), self.blobs).await?;
-            spec.overrides.disregards_logs = !written.is_empty()
-                && fleet.nodes.values().all(|it| it.versions.guards_files())
-                && self.has_confirmed_nothing(fleet, service, step.new).await;
             // The old program never had these, so it can run with them left in place.
             let added = self.freely_added(step)?;
             spec.overrides.keep.extend(written.into_iter().filter(|path| added.contains(path)));
@@ -120,21 +124,14 @@ impl Rollout<'_> {
         make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
     }
 
-    /// Whether nobody has heard from the program since its update. Otherwise a file that looks like a plain log may hold
-    /// confirmed writes, which make sense only with the new tables.
-    async fn has_confirmed_nothing(&self, fleet: &Fleet, service: &Service, spec: &ServiceSpec) -> bool {
-        let has_run_once = spec.restart == RestartPolicy::Never && spec.on_unhealthy == OnUnhealthy::Report;
-        let details = self.cluster.primarys_details(fleet, service).await;
-        details.is_some_and(|it| !it.has_spoken || it.is_silent && has_run_once)
-    }
-
     /// The paths that an update has added without `--overwrite`, and so not among the old program's data.
     fn freely_added(&self, Step { old, new, .. }: &Step) -> Result<BTreeSet<String>> {
         let paths = |spec: &ServiceSpec| -> Result<BTreeSet<String>> {
             Ok(listing::unstow(&spec.program, self.blobs)?.copies.iter().map(|it| it.path.clone()).collect())
         };
         let mut added = &paths(new)? - &paths(old)?;
-        added.retain(|path| new.overrides.of(path).is_none());
+        let rules = new.file_rules();
+        added.retain(|path| matches!(rules.of(path), None | Some(FileRule::Release(_))));
         Ok(added)
     }
 }
@@ -142,8 +139,11 @@ impl Rollout<'_> {
 /// For a service that an earlier command has updated.
 pub(super) fn explain_casualty(step @ Step { place, service, .. }: &Step, failure: &Failure) -> String {
     let name = service.name;
-    let undo =
-        service.history.previous_spec.as_ref().map(|_| format!(", or `understudy update {name} --undo`"));
+    let undo = service
+        .history
+        .previous_spec
+        .as_ref()
+        .map(|_| format!(", or `understudy update {name} --undo --allow-restart`"));
     format!(
         "{place}{name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \
          restart or stop it{}.{}",

@@ -27,7 +27,7 @@ fn cluster_with_images() -> TestCluster {
 fn links_names_the_account_and_the_stop_signal_hold_through_an_update() {
     let cluster = cluster_with_images();
     cluster.ok("run app --image ./one");
-    cluster.ok("update app --image ./two");
+    cluster.ok("update app --allow-restart --image ./two");
     assert!(cluster.ok("logs app").contains("told to quit"));
     let script = "busybox cat /app/*; echo $HOME $(busybox id -G) > /app/word; busybox cat /app/caf?";
     assert_eq!(cluster.ok(&format!("exec app -- sh -c '{script}'")).trim(), "two\ntwo\n/home/app 7 8");
@@ -42,9 +42,9 @@ fn names_are_one_file_only_while_the_image_says_so_and_an_account_follows_the_im
     prepare(&cluster, build);
     let look = || cluster.ok("exec app -- sh -c 'echo -n $(busybox stat -c %h /app/word) $HOME'");
     cluster.ok("run app --image ./two --user app -- busybox sleep 600");
-    cluster.ok("update app --image ./apart");
+    cluster.ok("update app --allow-restart --image ./apart");
     assert_eq!(look(), "1 /srv");
-    cluster.ok("update app --image ./two");
+    cluster.ok("update app --allow-restart --image ./two");
     assert_eq!(look(), "2 /home/app");
     cluster.ok("cp copy app:/app/word");
     cluster.ok("restart app");

@@ -302,7 +302,11 @@ fn an_update_outlasts_a_pause_of_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     cluster.ok("dev fault pause etcd");
-    let update = cluster.command("update app --env VERSION=new").stderr(Stdio::piped()).spawn().unwrap();
+    let update = cluster
+        .command("update app --allow-restart --env VERSION=new")
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
     // Time for it to turn to the nodes instead.
     thread::sleep(Duration::from_secs(4));
     cluster.ok("dev fault resume etcd");
@@ -315,7 +319,7 @@ fn a_change_waits_for_the_nodes_that_may_be_ahead_of_a_restored_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     back_up(&cluster);
-    cluster.ok("update app --env VERSION=new");
+    cluster.ok("update app --allow-restart --env VERSION=new");
     cluster.ok("dev fault kill nodes");
     restore(&cluster);
     await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());

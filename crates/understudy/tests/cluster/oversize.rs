@@ -48,8 +48,8 @@ fn a_very_long_path_is_refused_or_fails_the_start() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     let path = "/long".repeat(20_000);
-    cluster.refused(&format!("update app --workdir {path}"), "at most 4095 bytes");
-    cluster.refused(&format!("update app -- {path}"), "can't run /long");
+    cluster.refused(&format!("update app --allow-restart --workdir {path}"), "at most 4095 bytes");
+    cluster.refused(&format!("update app --allow-restart -- {path}"), "can't run /long");
     cluster.refused(&format!("run other -- {path}"), "could not start");
     cluster.await_state("app", State::Protected);
 }

@@ -33,7 +33,7 @@ fn a_service_gets_local_segments_by_an_update_and_keeps_them_through_a_crash_and
     // Root's own setting doesn't widen the jail.
     await_value(|| cluster.status("old").unsupported_calls.concat(), |it| it.contains("--allow-modify-ldt"));
 
-    cluster.ok(&format!("update old {SETTING}"));
+    cluster.ok(&format!("update old --allow-restart {SETTING}"));
     let client = checking_client(&cluster, "old");
     cluster.await_state("old", State::Protected);
     crash_and_drain(&cluster, "old", || client.await_more());

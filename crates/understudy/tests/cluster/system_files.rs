@@ -247,17 +247,19 @@ fn an_update_brings_the_newer_tree_only_when_asked_and_can_be_undone() {
     let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
     let first = machines.run_reader();
     machines.assert_sees("a", first, "old");
-    assert!(cluster.ok("update reader --refresh-system").contains("has those options already"));
+    assert!(
+        cluster.ok("update reader --allow-restart --refresh-system").contains("has those options already")
+    );
     machines.patch_all("new");
     fs::write(machines.path(first, "bin/unused"), "never opened").unwrap();
-    cluster.ok("update reader --env A=1");
+    cluster.ok("update reader --allow-restart --env A=1");
     machines.assert_sees("b", first, "old");
 
-    assert!(cluster.ok("update reader --refresh-system").contains("restarted"));
+    assert!(cluster.ok("update reader --allow-restart --refresh-system").contains("restarted"));
     NAMES[..3].iter().for_each(|name| machines.assert_sees(name, first, "new"));
     let unused = cluster.lab.disk(first).join(format!("blobs/blobs/{}", blake3::hash(b"never opened")));
     assert!(!unused.exists());
-    cluster.ok("update reader --undo");
+    cluster.ok("update reader --allow-restart --undo");
     machines.assert_sees("c", first, "old");
 
     fs::write(cluster.scratch("fleet"), "reader --env A=1 -- busybox sleep 600").unwrap();
@@ -275,15 +277,16 @@ fn an_update_brings_the_newer_tree_only_when_asked_and_can_be_undone() {
 }
 
 #[test]
-fn a_newer_tree_changes_only_code_where_the_program_has_written() {
+fn a_newer_tree_changes_only_what_is_named_once_the_program_has_written() {
     let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
     let first = machines.run_reader();
     cluster.ok("exec reader -- busybox sh -c 'echo mine > /opt/a'");
     fs::write(machines.path(first, "opt/tool"), "#!/bin/sh").unwrap();
-    cluster.ok("update reader --refresh-system");
+    cluster.refused("update reader --allow-restart --refresh-system", "add --release /opt/tool");
+    cluster.ok("update reader --allow-restart --refresh-system --release /opt/tool");
     machines.patch_all("new");
-    cluster.refused("update reader --refresh-system", "/opt/a: the program has written it");
-    cluster.ok("update reader --refresh-system --overwrite /opt --keep /opt/a");
+    cluster.refused("update reader --allow-restart --refresh-system", "/opt/a: the program has written it");
+    cluster.ok("update reader --allow-restart --refresh-system --release / --keep /opt/a");
     assert_eq!(cluster.ok("exec reader -- busybox cat /opt/a /opt/tool"), "mine\n#!/bin/sh");
     machines.assert_sees("b", first, "new");
 }

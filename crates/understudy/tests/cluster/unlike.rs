@@ -225,6 +225,6 @@ fn an_update_brings_a_setting_that_only_the_machine_has_got_since_the_start() {
     cluster.await_state("reader", State::Protected);
     set_modes(0o644);
     fs::write(cluster.scratch("own"), "own").unwrap();
-    cluster.ok(&format!("update reader --copy own:{SETTING}"));
+    cluster.ok(&format!("update reader --allow-restart --copy own:{SETTING}"));
     assert_eq!(cluster.ok(&format!("exec reader -- cat {SETTING}")), "own");
 }

@@ -78,7 +78,7 @@ fn nor_does_it_if_that_primary_was_being_sent_the_files_again() {
 fn an_update_sends_its_files_to_the_nodes_that_replace_two_drained_ones() {
     let scene @ Scene { backups, .. } = &Scene::new(5);
     backups.iter().for_each(|node| scene.hinder(*node, &["drop"]));
-    scene.copy("update kv --copy table:/table", (backups[0], 1), || {
+    scene.copy("update kv --allow-restart --copy table:/table", (backups[0], 1), || {
         backups.iter().for_each(|node| _ = scene.cluster.ok(&format!("drain {node}")));
     });
 }

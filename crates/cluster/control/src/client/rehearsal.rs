@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use image::BlobStore;
 use model::ServiceSpec;
-use operations::{Outcome, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
+use operations::{Outcome, RELEASE_HOLDS, TAKES_KEEP, TAKES_RELEASE, WAS_WRITTEN, WOULD_BE_DELETED};
 use state::ContentHash;
 use tokio::time::sleep;
 use wire::NodeId;
@@ -40,7 +40,7 @@ impl Cluster {
         self.objections(fleet, service, spec).await
     }
 
-    /// The files that such an update may not change because the program has written or read them, as far as a refusal names them.
+    /// The files that such an update may not change because the program has written them, as far as a refusal names them.
     pub async fn written_in_the_way(
         &self,
         fleet: &Fleet,
@@ -49,9 +49,10 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<Vec<String>> {
         let refusal = self.rehearse(fleet, service, specs, blobs).await?.unwrap_or_default();
-        let paths = refusal.lines().map(str::trim_start).filter_map(|line| {
-            line.strip_suffix(WAS_WRITTEN).or_else(|| Some(line.split_once(WAS_READ)?.0))?.strip_suffix(": ")
-        });
+        let paths = refusal
+            .lines()
+            .map(str::trim_start)
+            .filter_map(|line| line.strip_suffix(WAS_WRITTEN)?.strip_suffix(": "));
         Ok(paths.map(str::to_owned).collect())
     }
 
@@ -127,6 +128,7 @@ fn explain(lines: &[String]) -> Option<String> {
             "\nName a written file, or a folder above it, with --keep to leave it as it is. --overwrite with the \
              file's own path deletes for good all that the program has written to it.",
         ),
+        true if [TAKES_RELEASE, TAKES_KEEP, RELEASE_HOLDS].iter().any(|it| line.contains(it)) => None,
         true => Some(
             "\nName a path that the program has not written, or a folder above it, with --keep to leave it as it \
              is, or with --overwrite to change it all the same. A file that --overwrite names by its own path is \
@@ -134,5 +136,23 @@ fn explain(lines: &[String]) -> Option<String> {
         ),
     };
     let advice = String::from_iter(BTreeSet::from_iter(lines.iter().filter_map(advice)));
+    let release = options(lines, TAKES_RELEASE, "--release").map(|it| {
+        format!(
+            "\nGive --keep for each of those paths that is a part of the program's data, and --release for the others, \
+             or for a folder above them. Both are saved. If none is data, add{it}"
+        )
+    });
+    let keep = options(lines, TAKES_KEEP, "--keep").map(|it| {
+        format!("\nGive --keep for what the program has changed, and for all that belongs with it. At least, add{it}")
+    });
+    let advice = String::from_iter([advice].into_iter().chain(release).chain(keep));
     (!lines.is_empty()).then(|| format!("\n  {}{advice}", lines.join("\n  ")))
+}
+
+/// The options that lines ask for after `marker`, as a shell takes them.
+fn options(lines: &[String], marker: &str, option: &str) -> Option<String> {
+    let paths = BTreeSet::from_iter(lines.iter().filter_map(|line| Some(line.rsplit_once(marker)?.1)));
+    let words =
+        paths.into_iter().filter_map(|path| Some(format!(" {option} {}", shlex::try_quote(path).ok()?)));
+    Some(String::from_iter(words)).filter(|it| !it.is_empty())
 }

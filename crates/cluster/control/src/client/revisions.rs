@@ -349,7 +349,7 @@ impl Cluster {
                     ", but for those that --overwrite named"
                 };
                 format!(
-                    "Its own files are as it left them{but}. To go back: `understudy update {name} --undo`."
+                    "Its own files are as it left them{but}. To go back: `understudy update {name} --undo --allow-restart`."
                 )
             }
             _ => format!(

@@ -84,7 +84,7 @@ pub(crate) struct Health {
     /// The last that the log has named, since the program became unhealthy.
     told_outage: Option<Outage>,
     restart: Option<Restart>,
-    pub is_silent: bool,
+    is_silent: bool,
     saved: Record,
 }
 

@@ -216,7 +216,7 @@ impl Sandbox for Fake {
         }
     }
 
-    fn prepare_rebase(&mut self, _: &ServiceSpec, _: &ServiceSpec, _: &String, _: bool) -> Result<Listing> {
+    fn prepare_rebase(&mut self, _: &ServiceSpec, _: &ServiceSpec, _: &String) -> Result<Listing> {
         Ok(Listing { hash: ContentHash([0; 32]), size: 0 })
     }
 }

@@ -97,7 +97,7 @@ impl Service {
                     self.complete_setup(&spec).with_context(|| format!("{} lacks a file", self.node))?;
                 Box::new(move || {
                     let rehearse =
-                        |old: &Setup, image| Ok(sandbox::rehearse(old, &new, spec.overrides, &image)?);
+                        |old: &Setup, image| Ok(sandbox::rehearse(old, &new, spec.file_rules(), &image)?);
                     let answer = look(setup, copy, rehearse).map(Outcome::Objections).map(Answer::Outcome);
                     drop(daemon.send(&reply(id, answer)));
                 })

@@ -28,7 +28,9 @@ pub(crate) fn copy_in(
     destination: &str,
 ) -> Result<(), String> {
     let (changes, rest): (Vec<Change>, _) = read(cx, listing)?;
-    let hard_links: Vec<Vec<String>> = postcard::from_bytes(&rest).unwrap_or_default();
+    // Earlier releases send less.
+    let (hard_links, rest): (Vec<Vec<String>>, _) = postcard::take_from_bytes(&rest).unwrap_or_default();
+    let rules: model::FileRules = postcard::from_bytes(rest).unwrap_or_default();
     // One that takes the place of a file of the base is counted too, which the first round brings in.
     require_room(cx, changes.iter().map(footprint).sum())?;
     let is_folder = |file: &File| file.content == Content::Directory;
@@ -57,7 +59,7 @@ pub(crate) fn copy_in(
                 replaced.push(Replaced { path: path_in(cx, directory, name), id, by: &file.content });
             }
         }
-        check_copy(cx, &replaced)?;
+        check_copy(cx, &replaced, &rules)?;
     }
     let top = if name == b"." {
         cx.kernel.fs.tree.path(directory, InodeId::ROOT)

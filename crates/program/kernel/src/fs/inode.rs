@@ -204,12 +204,6 @@ impl Inode {
         matches!(self.kind, Kind::Regular(Regular { data: Data::Object(_), .. }))
     }
 
-    /// Whether it is a file that may have been read or mapped since it came. Until then the two times are one.
-    pub fn has_been_read(&self) -> bool {
-        matches!(self.kind, Kind::Regular(Regular { data: Data::Blob(_) | Data::Object(_), .. }))
-            && self.accessed != self.changed
-    }
-
     #[track_caller]
     pub fn regular(&self) -> &Regular {
         let Kind::Regular(regular) = &self.kind else { panic!("not a regular file") };

@@ -79,8 +79,8 @@ fn a_job_that_has_listened_and_finished_stops_no_rollout() {
     fs::write(cluster.scratch("fleet"), fleet("-e NEW=1")).unwrap();
     assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 0")), "0 started, 1 updated, 1 unchanged\n");
     assert!(cluster.ok("spec a").contains(" --job "));
-    cluster.ok("update a -- true");
-    cluster.refused("update a --job=false -- true again", "give it --job");
+    cluster.ok("update a --allow-restart -- true");
+    cluster.refused("update a --allow-restart --job=false -- true again", "give it --job");
 }
 
 #[test]
@@ -149,7 +149,8 @@ fn a_failed_canary_counts_though_it_has_other_labels_and_looks_well_again() {
     let check = "--health-cmd 'test ! -e /tmp/ill' --health-interval 200ms --health-start-period 5m";
     let cluster = cluster_with(&lines(&["a", "b"], &format!("--label v=1 {check}")));
     let await_health = |wanted| await_value(|| cluster.status("a").health.to_string(), |it| it == wanted);
-    let (other, update) = (cluster.connect("b", 7), "update -l v=1 --label v=2 -e NEW=1 --healthy-for");
+    let (other, update) =
+        (cluster.connect("b", 7), "update -l v=1 --allow-restart --label v=2 -e NEW=1 --healthy-for");
     let (_rollout, said) = begin(&cluster, &format!("{update} 10m"));
     await_health("healthy");
     assert_eq!(count(&cluster.connect("a", 7)), 1);
@@ -207,18 +208,18 @@ fn a_server_must_come_back_to_each_port_that_it_has_named() {
     drop(cluster.connect("high", 50051));
     await_value(|| cluster.ok("logs udp"), |log| log.contains("bound"));
     for (name, port) in [("high", "port 50051"), ("udp", "UDP port 53")] {
-        let update = format!("update {name} -e PORT=54 --healthy-for 0 --healthy-within 2s");
+        let update = format!("update {name} --allow-restart -e PORT=54 --healthy-for 0 --healthy-within 2s");
         cluster.refused(&update, &format!("has yet to listen at {port} again"));
         await_value(|| cluster.status(name).health.to_string(), |health| health == "healthy");
-        cluster.refused(&format!("update {name} -- true"), "exited with status 0");
+        cluster.refused(&format!("update {name} --allow-restart -- true"), "exited with status 0");
     }
 }
 
 #[test]
 fn unset_takes_only_a_variables_name() {
     let cluster = cluster_with("app -e A=1 -e B=2 -- sleep 600");
-    cluster.refused("update app --unset A=1", "--unset A");
-    cluster.refused("update app --unset A,B", "--unset A");
-    let said = cluster.command("update app --unset C").output().unwrap();
+    cluster.refused("update app --allow-restart --unset A=1", "--unset A");
+    cluster.refused("update app --allow-restart --unset A,B", "--unset A");
+    let said = cluster.command("update app --allow-restart --unset C").output().unwrap();
     assert!(said.status.success() && String::from_utf8_lossy(&said.stderr).contains("app has no variable C"));
 }

@@ -72,7 +72,7 @@ fn a_pid_file_names_the_only_process_whose_end_matters() {
 
     // One of these gets the id in the file that the last run has left.
     cluster
-        .ok("update crashes -- sh -c 'for it in $(seq 30); do /bin/false; done; echo survived; sleep 600'");
+        .ok("update crashes --allow-restart -- sh -c 'for it in $(seq 30); do /bin/false; done; echo survived; sleep 600'");
     await_value(|| cluster.ok("logs crashes"), |log| log.contains("survived"));
 }
 

@@ -90,7 +90,10 @@ fn an_update_that_comes_during_an_import_is_made_whole() {
     cluster.ok("export app first.export");
     cluster.ok("rm app");
     let mut import = cluster.command("import app first.export").spawn().unwrap();
-    await_value(|| cluster.command("update app --copy 2:/version").status().unwrap(), |it| it.success());
+    await_value(
+        || cluster.command("update app --allow-restart --copy 2:/version").status().unwrap(),
+        |it| it.success(),
+    );
     assert!(await_value(|| import.try_wait().unwrap(), Option::is_some).unwrap().success());
     assert_eq!(cluster.ok("exec app -- cat /version"), "2");
     cluster.ok("export app second.export");

@@ -213,10 +213,10 @@ fn a_service_whose_program_could_never_start_is_mended_by_an_update() {
     cluster.await_state("app", State::Exited);
 
     cluster.refused("start app", "/no/such/program");
-    cluster.refused("update app -- /nor/this", "/nor/this");
+    cluster.refused("update app --allow-restart -- /nor/this", "/nor/this");
     cluster.ok("stop app");
     fs::write(cluster.scratch("note"), "mended").unwrap();
-    cluster.ok("update app --copy note:/note -- sleep 600");
+    cluster.ok("update app --allow-restart --copy note:/note -- sleep 600");
     assert_eq!(cluster.status("app").state, State::Exited);
     cluster.ok("start app");
     cluster.ok("exec app -- cp /note /tmp/own");

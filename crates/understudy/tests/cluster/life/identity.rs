@@ -15,7 +15,7 @@ fn a_machines_identity_outlasts_a_failover_and_an_import_and_follows_an_update()
     for name in ["old", "twin"] {
         assert_eq!(identity_of(name), "Disp01.corp\n00:1a:2b:3c:4d:5e\n9000\n7\n");
     }
-    cluster.ok("update old --hostname Disp02.corp");
+    cluster.ok("update old --allow-restart --hostname Disp02.corp");
     assert_eq!(identity_of("old"), "Disp02.corp\n00:1a:2b:3c:4d:5e\n9000\n4096\n");
     assert_eq!(cluster.ok("exec old -- hostname --fqdn"), "Disp02.corp\n");
 }

@@ -160,7 +160,7 @@ while True:
     };
     expect("start");
     for (command, effect) in [
-        ("update counter -e CHANGED=yes", "start"),
+        ("update counter --allow-restart -e CHANGED=yes", "start"),
         ("kill -s USR1 counter", "signal"),
         ("cp parcel counter:/tmp/parcel", "file"),
     ] {

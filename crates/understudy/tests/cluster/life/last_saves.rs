@@ -114,7 +114,7 @@ fn a_command_that_ends_in_sigkill_says_so_and_so_does_status() {
         assert!(output.status.success(), "{output:?}");
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("SIGKILL")
     };
-    for (starts, command) in (1..).zip(["restart app", "update app -e A=b", "stop app"]) {
+    for (starts, command) in (1..).zip(["restart app", "update app --allow-restart -e A=b", "stop app"]) {
         await_line(&cluster, "ready", starts);
         assert!(tells_of_kill(&format!("{command} --grace 200ms")), "{command}");
     }

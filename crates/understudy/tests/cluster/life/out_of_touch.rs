@@ -93,7 +93,7 @@ fn apply_does_not_repeat_an_update_whose_failure_has_not_reached_etcd() {
     let write = |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n"));
     write("sleep 600").unwrap();
     cluster.ok("apply -f fleet");
-    cluster.ok("update a -- sleep 601");
+    cluster.ok("update a --allow-restart -- sleep 601");
     let is_updated = |fleet: &Fleet| fleet.services.values().any(|it| fleet.health(it).revision() == 1);
     await_value(|| cluster.fleet(), is_updated);
     cut_from_etcd(&cluster, &cluster.status("a").members);
@@ -109,7 +109,7 @@ fn an_update_that_has_begun_is_finished_by_a_primary_that_has_not_heard_of_it() 
     cluster.ok(&format!("run app --restart always -e V=old -- sh -c 'echo is $V; {SLOW_TO_END}'"));
     let status = cluster.status("app");
     cut_from_etcd(&cluster, &status.backups);
-    interrupt_after_sigterm(&cluster, "update app --grace 1h -e V=new");
+    interrupt_after_sigterm(&cluster, "update app --allow-restart --grace 1h -e V=new");
     cluster.ok(&format!("dev fault kill {}", status.primary.unwrap()));
 
     // The program may end before this has.
@@ -144,8 +144,11 @@ fn cp_and_update_reach_a_primary_that_missed_their_files() {
     assert_eq!(cluster.ok("exec app -- cat /tmp/note"), "noted");
 
     cluster.lab.partition(&[Machine::Clients.into()], &primary).unwrap();
-    let mut update =
-        cluster.command("update app --copy version:/version").stderr(Stdio::null()).spawn().unwrap();
+    let mut update = cluster
+        .command("update app --allow-restart --copy version:/version --release /version")
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     await_value(|| cluster.fleet(), |fleet| fleet.services.values().any(|service| service.intent.run > 0));
     update.kill().and_then(|()| update.wait()).unwrap();
     cluster.lab.heal_all().unwrap();

@@ -29,9 +29,9 @@ pub(super) fn interrupt_after_sigterm(cluster: &TestCluster, arguments: &str) {
 fn an_interrupted_update_is_finished_by_a_primary_that_joined_after_it() {
     let cluster = TestCluster::with(Layout { nodes: 6, ..Layout::default() });
     fs::write(cluster.scratch("version"), "1").unwrap();
-    cluster.ok(&format!("run app --copy version:/version -- sh -c '{SLOW_TO_END}'"));
+    cluster.ok(&format!("run app --copy version:/version --release /version -- sh -c '{SLOW_TO_END}'"));
     fs::write(cluster.scratch("version"), "2").unwrap();
-    interrupt_after_sigterm(&cluster, "update app --grace 1h --copy version:/version");
+    interrupt_after_sigterm(&cluster, "update app --allow-restart --grace 1h --copy version:/version");
 
     cluster.ok(&format!("drain {}", cluster.status("app").members.map(|node| node.to_string()).join(" ")));
     // The program may end before this has.
@@ -69,7 +69,7 @@ fn a_command_that_names_no_grace_does_not_hurry_a_stop() {
 
     let intent = || cluster.fleet().services.into_values().next().unwrap().intent;
     for (revision, command) in
-        (2..).zip(["start app", "stop app", "restart app", "update app -e A=b", "rm app"])
+        (2..).zip(["start app", "stop app", "restart app", "update app --allow-restart -e A=b", "rm app"])
     {
         let mut child = cluster.command(command).spawn().unwrap();
         let grace = await_value(intent, |intent| intent.revision == revision).grace;

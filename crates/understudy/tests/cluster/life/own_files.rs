@@ -27,11 +27,11 @@ fn a_rollouts_undo_takes_its_keep_and_never_its_overwrite() {
         echo \"[ $v = 1 ] && exec sleep 600; [ -e data/db ] && echo row >> data/db; exit 1\" > server.sh";
     let cluster = with_releases(script, "--label a=b -- sh server.sh");
     shell(&cluster, "echo mine > data/seed");
-    let update = "update -l a=b --copy 2:/app --keep /app/data/seed --healthy-for 10m";
+    let update = "update -l a=b --allow-restart --copy 2:/app --release /app --keep none --keep /app/data/seed --healthy-for 10m";
     cluster.refused(&format!("{update} --keep /app/data/db"), "Its update is undone");
     cluster
         .refused(&format!("{update} --overwrite /app/data/db"), "/app/data/db: the program has written it");
-    cluster.ok("update app --undo --keep /app/data");
+    cluster.ok("update app --allow-restart --undo --keep /app/data");
     assert_eq!(shell(&cluster, "cat data/seed data/db"), "mine empty row");
 }
 
@@ -47,9 +47,9 @@ fn nothing_of_the_programs_is_deleted_to_make_way() {
         ("2/acl:/link/acl --overwrite /link/acl", "No option"),
         ("2/acl:/single/acl --overwrite /single", "No option"),
     ] {
-        cluster.refused(&format!("update app --copy {options}"), cause);
+        cluster.refused(&format!("update app --allow-restart --copy {options}"), cause);
     }
-    cluster.ok("update app --copy 2/acl:/data/ --overwrite /data");
+    cluster.ok("update app --allow-restart --copy 2/acl:/data/ --overwrite /data");
     assert_eq!(shell(&cluster, "cat /link/deep/db /single /data/acl"), "mine mine 2");
 }
 
@@ -59,10 +59,12 @@ fn a_folder_with_a_new_mode_or_owner_does_not_come_back_over_the_programs_link_o
     let cluster = with_releases(script, "--user 0 -- sleep 600");
     shell(&cluster, "mv linked /store; ln -s /store linked; rmdir filed; echo mine | tee linked/rows filed");
     for (options, path) in [("--keep /app/filed", "linked"), ("--keep /app/linked --user 1000", "filed")] {
-        cluster
-            .refused(&format!("update app --copy 2:/app {options}"), &format!("in its way is /app/{path}"));
+        cluster.refused(
+            &format!("update app --allow-restart --copy 2:/app {options}"),
+            &format!("in its way is /app/{path}"),
+        );
     }
-    cluster.ok("update app --copy 2:/app --keep /app/linked/new.py --keep /app/filed");
+    cluster.ok("update app --allow-restart --copy 2:/app --keep /app/linked/new.py --keep /app/filed");
     assert_eq!(shell(&cluster, "cat linked/rows filed"), "mine mine");
 }
 
@@ -70,8 +72,8 @@ fn a_folder_with_a_new_mode_or_owner_does_not_come_back_over_the_programs_link_o
 fn a_rollouts_undo_leaves_a_new_file_that_was_written_or_opened_for_that() {
     let script = "[ $v = 1 ] || echo seed | tee opened written
         echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; echo row > written; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b -- sh server.sh");
-    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "Its update is undone");
+    let cluster = with_releases(script, "--label a=b --release /app -- sh server.sh");
+    cluster.refused("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m", "Its update is undone");
     assert_eq!(shell(&cluster, "cat opened written; head -c 3 server.sh"), "seed row [ 1");
 }
 
@@ -79,49 +81,54 @@ fn a_rollouts_undo_leaves_a_new_file_that_was_written_or_opened_for_that() {
 fn a_rollouts_undo_brings_back_a_setting_beside_a_new_file_that_was_only_opened() {
     let script = "echo $v > app.conf; [ $v = 1 ] || echo seed > opened
         echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b -- sh server.sh");
-    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "undone");
+    let cluster = with_releases(script, "--label a=b --release /app -- sh server.sh");
+    cluster.refused("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m", "undone");
     cluster.ok("cp app:app.conf found");
     assert_eq!(fs::read_to_string(cluster.scratch("found")).unwrap(), "1\n");
 }
 
 #[test]
-fn a_rollouts_undo_brings_back_data_that_was_read_if_only_plain_logs_were_written() {
+fn a_rollouts_undo_brings_back_only_what_is_the_releases() {
     let script = "mkdir rules log data; for it in $(seq 70); do echo $v > rules/$it.csv; done
         echo \"[ $v = 1 ] && exec sleep 600; cat rules/* | tee -a log/app.log \\$ALSO; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b -- sh server.sh");
-    let update = "update -l a=b --copy 2:/app --healthy-for 10m";
+    let cluster = with_releases(script, "--label a=b --release /app --keep /app/log -- sh server.sh");
+    let update = "update -l a=b --allow-restart --copy 2:/app --healthy-for 10m";
     for options in ["", "--overwrite /app/rules"] {
         cluster.refused(&format!("{update} {options}"), "Its update is undone");
         assert_eq!(shell(&cluster, "sort -u rules/*; sort -u log/app.log"), "1 2");
     }
     let with_redo = format!("{update} --overwrite /app/rules --env ALSO=data/redo.log");
-    cluster.refused(&with_redo, "has read it, and has changed /app/data/redo.log");
+    cluster.refused(&with_redo, "its release holds /app/data/redo.log");
 }
 
 #[test]
 fn a_rollouts_undo_leaves_data_beside_a_plain_log_once_a_client_was_answered() {
     let script = "mkdir rules log; echo $v > rules/rates
         echo \"[ $v = 1 ] && exec sleep 600; cat rules/rates | tee -a log/events.log | busybox nc -l -p 7000; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b -- sh server.sh");
-    let mut update = cluster.command("update -l a=b --copy 2:/app --healthy-for 10m");
+    let cluster = with_releases(script, "--label a=b --release /app/server.sh -- sh server.sh");
+    let mut update = cluster.command("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m");
     let update = update.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     cluster.connect("app", 7000).read_exact(&mut [0; 2]).unwrap();
     let said = String::from_utf8(update.wait_with_output().unwrap().stderr).unwrap();
-    assert!(said.contains("has read it, and has changed /app/log/events.log"), "{said}");
+    assert!(
+        said.contains("/app/log/events.log") && said.contains("add --release /app/rules/rates\n"),
+        "{said}"
+    );
     cluster.ok("cp app:rules/rates rates");
     assert_eq!(fs::read_to_string(cluster.scratch("rates")).unwrap(), "2\n");
 }
 
 #[test]
-fn so_it_does_if_the_first_answer_comes_during_the_undos_grace() {
+fn a_rollouts_undo_leaves_data_if_the_first_write_comes_during_its_grace() {
     let script = r#"mkdir rules log; echo $v > rules/rates
-        echo "[ $v = 1 ] && exec sleep 600; cat rules/rates >> log/events.log
-            trap 'echo ready; cat rules/rates | busybox nc -l -p 7000; exit' TERM; while :; do sleep 0.1; done" > server.sh
+        echo "[ $v = 1 ] && exec sleep 600
+            trap 'echo ready; cat rules/rates | tee log/events.log | busybox nc -l -p 7000; exit' TERM
+            while :; do sleep 0.1; done" > server.sh
         echo "exit $((v - 1))" > check.sh"#;
     let check = "--health-cmd 'sh /app/check.sh' --health-interval 1s --health-start-period 1s";
     let cluster = with_releases(script, &format!("--label a=b {check} -- sh server.sh"));
-    let mut update = cluster.command("update -l a=b --copy 2:/app --healthy-for 10m --grace 120");
+    let mut update =
+        cluster.command("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m --grace 120");
     let mut update = update.stdout(Stdio::null()).spawn().unwrap();
     await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
     cluster.connect("app", 7000).read_exact(&mut [0; 2]).unwrap();
@@ -131,11 +138,14 @@ fn so_it_does_if_the_first_answer_comes_during_the_undos_grace() {
 }
 
 #[test]
-fn a_silent_runs_undo_is_not_refused_for_older_data_in_another_tree() {
+fn the_undo_of_a_release_is_not_refused_for_data_in_another_tree() {
     let script = "echo $v > rates; echo \"[ $v = 1 ] && exec sleep 600; cat rates; exit 1\" > server.sh";
     let cluster = with_releases(script, "--label a=b -- sh server.sh");
     shell(&cluster, "mkdir /store; echo mine > /store/rows");
-    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "Its update is undone");
+    cluster.refused(
+        "update -l a=b --allow-restart --copy 2:/app --release /app --healthy-for 10m",
+        "Its update is undone",
+    );
     assert_eq!(shell(&cluster, "cat rates /store/rows"), "1 mine");
 }
 
@@ -167,8 +177,8 @@ fn an_images_volume_takes_a_copy_inside_it_and_makes_no_way_for_a_link() {
     prepare(&cluster, script);
     cluster.ok("run app --image image1");
     shell(&cluster, "echo mine > /data/db");
-    cluster.refused("update app --image image2 --overwrite / --overwrite /data", "/data/db");
-    cluster.ok("update app --copy acl:/data --overwrite /data");
+    cluster.refused("update app --allow-restart --image image2 --overwrite / --overwrite /data", "/data/db");
+    cluster.ok("update app --allow-restart --copy acl:/data --overwrite /data");
     assert_eq!(shell(&cluster, "cat /data/db /data/acl"), "mine acl");
 }
 
@@ -178,18 +188,25 @@ fn only_its_own_name_overwrites_a_file_that_was_written_even_as_the_program_stop
         echo 'trap \"echo saved > dump; exit\" TERM; touch log; echo up; sleep 600 & wait' > server.sh";
     let cluster = with_releases(script, "-- sh server.sh");
     await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
-    cluster.refused("update app --copy 2:/app", "/app/dump: it shares a folder");
-    cluster.refused("update app --copy 2:/app --overwrite /app", "/app/dump: the program has written it");
+    cluster.refused("update app --allow-restart --copy 2:/app", "/app/dump: it would change");
+    cluster.refused(
+        "update app --allow-restart --copy 2:/app --release /app",
+        "/app/dump: its release holds /app/log",
+    );
+    cluster.refused(
+        "update app --allow-restart --copy 2:/app --overwrite /app",
+        "/app/dump: the program has written it",
+    );
     assert_eq!(shell(&cluster, "cat dump settings"), "saved 1");
-    let update = "update app --copy 2:/app --overwrite /app --overwrite /app/dump";
+    let update = "update app --allow-restart --copy 2:/app --overwrite /app --overwrite /app/dump";
     cluster.refused(&format!("{update} -- false"), "but for those that --overwrite named");
-    cluster.ok("update app -- sleep 600");
+    cluster.ok("update app --allow-restart -- sleep 600");
     assert_eq!(shell(&cluster, "cat dump settings; echo later | tee dump settings"), "2 2 later");
 
     // A repeat deletes nothing, and no command passes for having put a file back.
     assert!(cluster.ok(update).contains("no file is overwritten"));
-    cluster.refused("update app --copy 2:/app --overwrite /app/settings", "understudy cp");
-    cluster.ok("update app --copy 2:/app --overwrite /app/server.sh");
+    cluster.refused("update app --allow-restart --copy 2:/app --overwrite /app/settings", "understudy cp");
+    cluster.ok("update app --allow-restart --copy 2:/app --overwrite /app/server.sh");
     assert_eq!(shell(&cluster, "cat dump settings"), "later later");
 }
 
@@ -199,20 +216,21 @@ fn an_update_that_overtakes_another_must_keep_what_that_was_to() {
         echo 'trap \"echo told\" TERM; echo up; while sleep 0.1; do :; done' > server.sh";
     let cluster = with_releases(script, "-- sh server.sh");
     await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
-    let mut update = "update app --copy 2:/app --grace 1h".to_owned();
+    let mut update = "update app --allow-restart --copy 2:/app --grace 1h".to_owned();
     for (revision, kept) in [(1, "one"), (2, "two")] {
         update += &format!(" --keep /app/{kept}");
         let _interrupted = Companion(cluster.command(&update).stderr(Stdio::null()).spawn().unwrap());
         await_value(|| cluster.fleet(), |it| it.services.values().all(|it| it.intent.revision == revision));
     }
-    let next = "update app --copy 2/one:/other --grace 0 --keep /app/one";
-    cluster.refused(next, "--keep /app/two");
+    let next = "update app --allow-restart --copy 2/one:/other --grace 0 --keep /app/one";
+    cluster.refused(&format!("{next} --keep none"), "--keep /app/two");
 
     // The same holds once its files have been refused after the stop.
     shell(&cluster, "touch log");
-    cluster.refused("restart app --grace 0", "/app/three: it shares a folder");
-    cluster.refused(&format!("{next} --overwrite /app"), "--keep /app/two");
-    cluster.ok(&format!("{next} --overwrite /app --keep /app/two"));
+    cluster.refused("restart app --grace 0", "/app/three: it would change");
+    cluster.refused(&format!("{next} --overwrite /app --keep none"), "--keep /app/two");
+    // It is saved, so only an update that drops it is refused.
+    cluster.ok(&format!("{next} --overwrite /app --release /other"));
     assert_eq!(shell(&cluster, "cat one two /other"), "1 1 2");
 }
 
@@ -223,10 +241,15 @@ const DATABASE: &str = "mkdir -p db/tables db/log logs index maps
 fn an_update_changes_no_part_of_a_database_and_all_else_beside_it() {
     let cluster = with_releases(DATABASE, "-- sleep 600");
     shell(&cluster, "echo paid | tee db/log/redo logs/today; : 3<> index/keys");
-    let update = "update app --copy 2:/app";
-    cluster.refused(update, "/app/db/tables/rows: it shares a folder with /app/db/log/redo");
+    let update = "update app --allow-restart --copy 2:/app";
+    cluster.refused(update, "/app/db/tables/rows: it would change");
+    let update = &format!("{update} --release /app");
+    cluster.refused(update, "/app/db/tables/rows: its release holds");
+    cluster.refused(update, "add --keep /app/db/log --keep /app/index --keep /app/logs\n");
     cluster.refused(update, "/app/index/keys: the program has written it, or opened it for writing");
-    cluster.ok(&format!("{update} --keep /app/db/tables --keep /app/index"));
+    cluster.ok(&format!(
+        "{update} --keep /app/db --keep /app/index --keep /app/logs --release /app/db/store.conf"
+    ));
     let all = "cat db/tables/rows index/keys db/log/redo db/store.conf server.py maps/roads";
     assert_eq!(shell(&cluster, all), "1 1 paid 2 2 2");
 }
@@ -235,22 +258,49 @@ fn an_update_changes_no_part_of_a_database_and_all_else_beside_it() {
 fn an_update_leaves_tables_that_are_only_read_though_code_lies_above_them_and_their_log() {
     let cluster = with_releases("mkdir tables log; echo $v | tee server.py tables/rows", "-- sleep 600");
     shell(&cluster, "cat tables/rows > log/redo");
-    cluster.command("update app --copy 2:/app").output().unwrap();
+    cluster.command("update app --allow-restart --copy 2:/app").output().unwrap();
     assert_eq!(shell(&cluster, "cat tables/rows log/redo"), "1 1");
     cluster.refused("cp 2/tables/rows app:tables/", "/app/log/redo");
-    cluster.ok("update app --copy 2:/app --keep /app/tables");
+    cluster.ok("update app --allow-restart --copy 2:/app --keep /app/tables --release /app/server.py");
     assert_eq!(shell(&cluster, "cat tables/rows log/redo server.py"), "1 1 2");
 }
 
 #[test]
 fn an_update_leaves_tables_whose_log_is_in_another_tree() {
     let cluster = with_releases("echo $v | tee server.py rows", "-- sleep 600");
-    shell(&cluster, "cat rows | tee /tmp/scratch /run/app.pid");
-    cluster.ok("update app --copy 2:/app");
+    shell(&cluster, "cat rows");
+    cluster.ok("update app --allow-restart --copy 2:/app");
     shell(&cluster, "mkdir -p /var/lib/app; cat rows > /var/lib/app/redo");
-    cluster.refused("update app --copy 1:/app", "has read it, and has changed /var/lib/app/redo");
-    cluster.ok("update app --copy 1:/app --keep /app/rows");
+    cluster.refused("update app --allow-restart --copy 1:/app", "has changed /var/lib/app/redo");
+    cluster.ok("update app --allow-restart --copy 1:/app --keep /app/rows --release /app");
     assert_eq!(shell(&cluster, "cat rows /var/lib/app/redo server.py"), "2 2 1");
+}
+
+#[test]
+fn no_name_or_place_frees_a_file_and_the_options_that_a_refusal_prints_are_saved() {
+    let script = "mkdir -p static/css 'a b'; cp /bin/true tool; echo $v >> tool
+        echo $v | tee accounts.yaml static/page.html static/css/site.css 'a b/c.py'";
+    let cluster = with_releases(script, "-- sleep 600");
+    shell(&cluster, "echo paid > /tmp/redo");
+    cluster.refused("update app --allow-restart --copy 2:/app", "If none is data, add --release /app\n");
+    shell(&cluster, "mv /tmp/redo .");
+    let options =
+        "--release '/app/a b/c.py' --release /app/accounts.yaml --release /app/static --release /app/tool";
+    cluster.refused("update app --allow-restart --copy 2:/app", &format!("add {options}\n"));
+    cluster.ok(&format!("update app --allow-restart --copy 2:/app {options} --keep /app/accounts.yaml"));
+    let look = || shell(&cluster, "cat accounts.yaml static/page.html redo");
+    assert_eq!(look(), "1 2 paid");
+    fs::write(cluster.scratch("fleet"), cluster.ok("spec")).unwrap();
+    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 unchanged\n");
+    cluster.ok("update app --allow-restart --undo");
+    assert_eq!(look(), "1 1 paid");
+
+    // A line says what is the release's, and gives up no --keep by leaving it out.
+    let apply = "apply -f fleet --allow-restart --healthy-for 0";
+    fs::write(cluster.scratch("fleet"), "app --copy 2:/app --workdir /app -- sleep 600").unwrap();
+    cluster.refused(apply, "--release /app/static");
+    cluster.ok(&format!("{apply} --release /app --keep /app/redo"));
+    assert_eq!(look(), "1 2 paid");
 }
 
 #[test]
@@ -275,18 +325,18 @@ fn an_update_that_only_joins_names_leaves_a_written_one_as_it_is() {
         [ $v = 1 ] || ln -f data/a data/b; touch -d @$v data/*";
     let cluster = with_releases(script, "-- sleep 600");
     shell(&cluster, "echo mine > data/a");
-    cluster.ok("update app --copy 2:/app");
+    cluster.ok("update app --allow-restart --copy 2:/app --release /app/server.py");
     assert_eq!(shell(&cluster, "cat server.py data/*; stat -c %Y data/b"), "2 mine seed 1");
 }
 
 #[test]
-fn code_pages_and_unread_files_change_again_and_again_beside_a_log() {
+fn a_release_that_was_named_once_changes_again_and_again_beside_a_kept_log() {
     let script = "mkdir templates log lib maps
         echo $v | tee server.py lib/util.js lib/package.json templates/mail.txt page.j2 maps/roads";
-    let cluster = with_releases(script, "-- sleep 600");
+    let cluster = with_releases(script, "--release /app --keep /app/log -- sleep 600");
     for release in [2, 1, 2] {
         shell(&cluster, "cat server.py lib/* templates/* page.j2 > log/seen");
-        cluster.ok(&format!("update app --copy {release}:/app"));
+        cluster.ok(&format!("update app --allow-restart --copy {release}:/app"));
     }
     assert_eq!(shell(&cluster, "cat templates/* maps/roads"), "2 2");
 }
@@ -300,6 +350,8 @@ fn a_copy_replaces_no_part_of_a_database_and_no_file_that_is_being_written_unles
         cluster.refused(&format!("cp {source} app:db/tables/"), "/app/db/log/redo");
     }
     cluster.refused("cp 2/maps/roads app:logs/today", "open for writing");
+    cluster.refused("cp 2/db/store.conf app:db/", "/app/db/log/redo");
+    cluster.ok("update app --release /app/db/store.conf --release /app/maps");
     for path in ["server.py", "db/store.conf", "maps/roads"] {
         cluster.ok(&format!("cp 2/{path} app:{path}"));
     }
@@ -337,7 +389,7 @@ fn a_new_user_gets_the_old_ones_copies_and_no_contents_change() {
     let script = "echo $v | tee key seed gone; chmod 600 *";
     let cluster = with_releases(script, "--user 1000:1000 -- sleep 600");
     shell(&cluster, "echo mine > seed; rm gone");
-    cluster.ok("update app --user 1001:1001");
+    cluster.ok("update app --allow-restart --user 1001:1001");
     assert_eq!(shell(&cluster, "cat key seed; ls"), "1 mine key seed");
 }
 
@@ -360,8 +412,8 @@ fn an_update_is_refused_if_its_executable_or_what_loads_that_is_cut_off_or_of_an
         ("by-narrow", "it needs /new/narrow: it is no dynamic linker"),
         ("by-script", "it needs /new/script: it is no dynamic linker"),
     ] {
-        cluster.refused(&format!("update app --copy 2:/new -- /new/{name}"), cause);
+        cluster.refused(&format!("update app --allow-restart --copy 2:/new -- /new/{name}"), cause);
     }
-    cluster.refused("update app --copy 2/sleep:/app/", "can't run /app/sleep: it is cut off");
+    cluster.refused("update app --allow-restart --copy 2/sleep:/app/", "can't run /app/sleep: it is cut off");
     assert!(!cluster.ok("logs app").contains("starts again"));
 }

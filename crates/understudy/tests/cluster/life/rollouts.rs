@@ -27,7 +27,7 @@ fn a_bad_change_reaches_only_the_canary_which_keeps_what_it_has_told_clients() {
     let cluster = cluster_with(&lines(""));
     let [_, others @ ..] = ["a", "b", "c"].map(|name| cluster.connect(name, 7));
     let before = cluster.ok("spec");
-    let update = "update -l site=west --healthy-for 10m";
+    let update = "update -l site=west --allow-restart --healthy-for 10m";
     cluster.refused(
         &format!("{update} -e PORT=8 --healthy-within 1s"),
         "port 7 again, after 1s. Its update is undone",
@@ -60,7 +60,7 @@ fn a_bad_change_reaches_only_the_canary_which_keeps_what_it_has_told_clients() {
         assert!(said.contains(verdict), "{said}");
         cluster.refused(apply, "a has failed since its update");
         assert_eq!(count(&client), 2);
-        cluster.ok("update a --undo");
+        cluster.ok("update a --allow-restart --undo");
     }
     assert_eq!(others.each_ref().map(count), [1, 1]);
     cluster.ok("update c --label site=");
@@ -101,7 +101,7 @@ fn what_spec_prints_changes_nothing_even_once_the_files_are_gone() {
     prepare(&cluster, "echo 2 > note; rm -r image");
     assert_eq!(print_and_apply(), 2);
 
-    cluster.ok("update boxed --copy note:/tmp/ --health none");
+    cluster.ok("update boxed --allow-restart --copy note:/tmp/ --health none");
     fs::write(
         cluster.scratch("printed"),
         fs::read_to_string(cluster.scratch("printed")).unwrap().replace("boxed", "boxed --health none"),

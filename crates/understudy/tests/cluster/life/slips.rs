@@ -35,13 +35,30 @@ fn an_update_that_could_never_start_leaves_the_program_running() {
         ("--copy bin:/new -- /new/plain", "can't run /new/plain"),
         ("--copy bin:/new --keep-owners --user 33 -- /new/roots", "can't run /new/roots"),
     ] {
-        cluster.refused(&format!("update kv {slip}"), cause);
+        cluster.refused(&format!("update kv --allow-restart {slip}"), cause);
     }
     assert_eq!(ask(&cluster, "get key"), "remembered");
     assert_eq!(
-        cluster.ok("update kv --copy bin:/new --workdir /new -- ./roots 600"),
+        cluster.ok("update kv --allow-restart --copy bin:/new --workdir /new -- ./roots 600"),
         "kv is updated and restarted\n"
     );
+}
+
+#[test]
+fn update_ends_a_program_only_if_it_is_allowed_to() {
+    let cluster = three_nodes();
+    cluster.ok(&format!("run {KV} --label site=west {REDIS}"));
+    cluster.ok("update kv --allow-restart --env TZ=CET");
+    ask(&cluster, "set key remembered");
+    for slip in
+        ["kv --env TZ=UTC", "-l site=west --env TZ=UTC", "kv --undo", "kv --healthy-for 0 -- sleep 600"]
+    {
+        cluster.refused(&format!("update {slip}"), "--allow-restart goes ahead");
+    }
+    cluster.ok("update kv --env TZ=CET --memory 1G");
+    assert_eq!(ask(&cluster, "get key"), "remembered");
+    cluster.ok("stop kv");
+    assert_eq!(cluster.ok("update kv --env TZ=UTC"), "kv is updated, and still stopped\n");
 }
 
 #[test]
@@ -93,7 +110,7 @@ fn apply_restarts_nothing_if_a_later_line_is_wrong() {
 }
 
 #[test]
-fn only_code_changes_freely_where_the_program_has_written() {
+fn only_what_is_named_changes_where_the_program_has_written() {
     let cluster = three_nodes();
     let script =
         "mkdir -p app/data/tables; cd app; echo 1 | tee >/dev/null settings data/snapshot data/tables/one data/lib.py
@@ -104,7 +121,8 @@ fn only_code_changes_freely_where_the_program_has_written() {
     let code =
         "cd app; echo 2 | tee >/dev/null settings data/lib.py; cp /bin/echo data/server; touch data/snapshot";
     prepare(&cluster, code);
-    cluster.ok("update kv --copy app:/app");
+    cluster.refused("update kv --allow-restart --copy app:/app", "/app/data/server: it would change");
+    cluster.ok("update kv --allow-restart --copy app:/app --release /app/settings --release /app/data/lib.py --release /app/data/server");
     let look = || {
         let files = "cat ../settings lib.py snapshot tables/one; stat -c %Y snapshot; ls *.rdb";
         cluster.ok(&format!("exec kv -- sh -c 'cd /app/data; ./server $({files})'"))
@@ -113,8 +131,8 @@ fn only_code_changes_freely_where_the_program_has_written() {
 
     await_value(|| ask(&cluster, "set key remembered"), |answer| answer == "OK");
     prepare(&cluster, "cd app/data; echo 3 | tee >/dev/null snapshot tables/one; touch -d @3000 snapshot");
-    let update = "update kv --copy app:/app";
-    cluster.refused(update, "/app/data/snapshot: it shares a folder with /app/data/dump.rdb");
+    let update = "update kv --allow-restart --copy app:/app";
+    cluster.refused(update, "/app/data/snapshot: it would change");
     cluster.refused(&format!("{update} --overwrite /app/data/snapshot"), "/app/data/tables/one");
     assert_eq!(
         (look().as_str(), ask(&cluster, "get key").as_str()),
@@ -130,7 +148,10 @@ fn a_program_that_writes_only_as_it_stops_gets_its_old_files_back() {
     prepare(&cluster, "for it in 1 2; do mkdir $it; echo $it > $it/seed; done");
     cluster.ok(&format!("run {KV} --copy 1:/data {REDIS} --dir /data --save 3600 1"));
     ask(&cluster, "set key saved");
-    cluster.refused("update kv --copy 2:/data", "it has its old options again:\n  /data/seed");
+    cluster.refused(
+        "update kv --allow-restart --copy 2:/data",
+        "it has its old options again:\n  the program has changed /data/dump.rdb",
+    );
     assert_eq!(cluster.ok("exec kv -- cat /data/seed"), "1\n");
     await_value(|| ask(&cluster, "get key"), |value| value == "saved");
     assert_eq!(cluster.ok("update kv --memory 1G"), "kv is updated\n");

@@ -50,13 +50,16 @@ fn files_with_only_new_times_restart_nothing() {
     let client = cluster.connect("scribe", 9);
     prepare(&cluster, "touch -d yesterday scribe.py");
     assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 unchanged\n");
-    assert_eq!(cluster.ok("update scribe --copy scribe.py:/scribe.py --memory 3G"), "scribe is updated\n");
+    assert_eq!(
+        cluster.ok("update scribe --allow-restart --copy scribe.py:/scribe.py --memory 3G"),
+        "scribe is updated\n"
+    );
     assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 updated, 0 unchanged\n");
     save(&client, "still connected");
 
     prepare(&cluster, "echo '# new' >> scribe.py");
     assert_eq!(
-        cluster.ok("apply -f fleet --allow-restart --healthy-for 0"),
+        cluster.ok("apply -f fleet --allow-restart --healthy-for 0 --release /scribe.py"),
         "0 started, 1 updated, 0 unchanged\n"
     );
     assert_eq!(cluster.ok("exec scribe -- tail -n 1 /scribe.py"), "# new\n");
@@ -79,7 +82,9 @@ fn an_update_leaves_files_that_were_renamed_linked_or_copied_in() {
     cluster.ok("cp dump app:/data/copied");
     shell("cat read; mv orders renamed; ln -f other linked; ln -sfn mine pointed");
     fill(2);
-    let mut update = "update app --copy seed:/data --overwrite /data/read --overwrite /data/left".to_owned();
+    let mut update =
+        "update app --allow-restart --copy seed:/data --overwrite /data/read --overwrite /data/left"
+            .to_owned();
     for name in ["copied", "renamed", "linked", "pointed"] {
         cluster.refused(&update, &format!("/data/{name}: the program has written it"));
         update += &format!(" --keep /data/{name}");
@@ -102,7 +107,7 @@ fn an_update_keeps_the_modes_and_owners_that_the_program_has_set() {
     cluster.ok("run app --copy seed:/data --workdir /data -- sleep 600");
     shell("chmod 600 hidden; chown 7:8 given");
     fill(2, "664");
-    cluster.ok("update app --copy seed:/data");
+    cluster.ok("update app --allow-restart --copy seed:/data");
     let seen = shell("echo $(cat hidden given plain; stat -c %a:%u:%g hidden given plain)");
     assert_eq!(seen, "2 2 2 600:0:0 664:7:8 664:0:0\n");
 }
@@ -113,14 +118,17 @@ fn an_update_replaces_the_list_of_hosts_unless_the_program_has_added_to_it() {
     cluster.ok("run app --address 10.200.7.7 -- sleep 600");
     let update = |line: &str| {
         fs::write(cluster.scratch("hosts"), line).unwrap();
-        cluster.ok("update app --copy hosts:/etc/hosts");
+        cluster.ok("update app --allow-restart --copy hosts:/etc/hosts");
         cluster.ok("exec app -- cat /etc/hosts")
     };
     assert_eq!(update("10.1.1.1 db"), "10.1.1.1 db\n10.200.7.7\tapp\n");
     assert_eq!(update("10.1.1.2 db"), "10.1.1.2 db\n10.200.7.7\tapp\n");
     cluster.ok("exec app -- sh -c 'echo mine >> /etc/hosts'");
     fs::write(cluster.scratch("hosts"), "10.1.1.3 db").unwrap();
-    cluster.refused("update app --copy hosts:/etc/hosts", "/etc/hosts: the program has written it");
+    cluster.refused(
+        "update app --allow-restart --copy hosts:/etc/hosts",
+        "/etc/hosts: the program has written it",
+    );
     assert_eq!(cluster.ok("exec app -- cat /etc/hosts"), "10.1.1.2 db\n10.200.7.7\tapp\nmine\n");
 }
 
@@ -273,7 +281,7 @@ fn a_copy_near_the_memory_limit_is_made_whole_or_not_at_all() {
 #[test]
 fn an_update_that_lacks_memory_changes_no_file_and_is_made_once_it_has_that() {
     let cluster = with_a_crowded_folder();
-    cluster.refused("update app --copy app:/app", "raise its --memory");
+    cluster.refused("update app --allow-restart --copy app:/app", "raise its --memory");
     assert_eq!(version(&cluster), "1");
     cluster.refused("update app --memory 17M", "raise its --memory");
     fs::write(cluster.scratch("services"), "app --memory 17M --copy app:/app -- sleep 600").unwrap();
@@ -290,6 +298,6 @@ fn an_update_gives_a_folder_its_new_rights_unless_the_program_has_set_them() {
     cluster.ok("run app --copy app:/app -- sleep 600");
     cluster.ok("exec app -- chmod 711 /app/own");
     prepare(&cluster, "chmod 700 app/*");
-    cluster.ok("update app --user 33 --copy app:/app");
+    cluster.ok("update app --allow-restart --user 33 --copy app:/app");
     assert_eq!(cluster.ok("exec app -- stat -c %a,%u /app/keys /app/own"), "700,33\n711,33\n");
 }

@@ -45,15 +45,15 @@ fn mariadb_starts_from_its_folder_and_keeps_its_rows_and_address_through_an_upda
     through_a_failover(
         &cluster,
         "db",
-        &format!("update db --copy data:/data -- {server} --max-connections=77"),
+        &format!("update db --allow-restart --copy data:/data -- {server} --max-connections=77"),
     );
     let everything = "select sum(n), @@max_connections from t; show tables";
     assert_eq!(query(everything), "6\t77\nt\n");
     assert!(cluster.ok("logs db").contains("Shutdown complete"));
 
-    cluster.refused("update db -- no-such-server", "can't run no-such-server");
-    cluster.refused("update db -- false", "understudy update db --undo");
-    cluster.ok("update db --undo");
+    cluster.refused("update db --allow-restart -- no-such-server", "can't run no-such-server");
+    cluster.refused("update db --allow-restart -- false", "understudy update db --undo");
+    cluster.ok("update db --allow-restart --undo");
     cluster.ok("stop db");
     assert_eq!(cluster.status("db").state, State::Exited);
     cluster.ok("start db");
@@ -110,15 +110,18 @@ fn a_new_image_replaces_all_but_what_is_to_be_kept() {
         )
     };
 
-    cluster.refused("update app --image image2", "/changed: the program has written it");
+    cluster.refused("update app --allow-restart --image image2", "/changed: the program has written it");
     assert_eq!(look(), expected(1));
     let overrides = "--overwrite / --keep /changed --keep /deleted --keep /moved";
-    through_a_failover(&cluster, "app", &format!("update app --image image2 {overrides}"));
+    through_a_failover(&cluster, "app", &format!("update app --allow-restart --image image2 {overrides}"));
     assert_eq!(look(), expected(2));
     assert!(cluster.ok("logs app").contains("\"/changed\" is not updated"));
-    cluster.refused("update app --image broken --overwrite / --keep /changed", "--undo");
-    cluster.refused("update app --undo", "/deleted: the program has deleted");
-    cluster.ok(&format!("update app --undo {overrides}"));
+    cluster.refused(
+        "update app --allow-restart --image broken --overwrite / --keep none --keep /changed",
+        "--undo",
+    );
+    cluster.refused("update app --allow-restart --undo --keep none", "/deleted: the program has deleted");
+    cluster.ok(&format!("update app --allow-restart --undo {overrides}"));
     assert_eq!(look(), expected(2));
 }
 
@@ -378,7 +381,7 @@ fn from_first_image(script: &str, options: &str, meanwhile: &str) -> TestCluster
 /// The same, updated to the second.
 fn between_images(script: &str, options: &str, meanwhile: &str) -> TestCluster {
     let cluster = from_first_image(script, options, meanwhile);
-    cluster.ok("update app --image image2");
+    cluster.ok("update app --allow-restart --image image2");
     cluster
 }
 
@@ -404,7 +407,7 @@ fn copies_of_any_depth_follow_a_new_images_link_and_come_back() {
     let cluster = between_images(MERGED, "--copy tools:/bin --copy own:/bin/un/listed/own", "");
     let look = || in_image(&cluster, "readlink /bin; cat /bin/file /bin/deep/own /bin/un/listed/own");
     assert_eq!(look(), "usr/bin new own own");
-    cluster.ok("update app --undo");
+    cluster.ok("update app --allow-restart --undo");
     assert_eq!(look(), "old own own");
 }
 
@@ -419,13 +422,13 @@ fn an_undo_that_would_hide_what_was_done_through_a_link_changes_nothing() {
         ("echo mine > /bin/file", "/usr/bin/file", "file further mine", ""),
     ] {
         in_image(&cluster, deed);
-        cluster.refused("update app --undo", cause);
+        cluster.refused("update app --allow-restart --undo", cause);
         assert_eq!(in_image(&cluster, "ls /bin/; cat /bin/file /bin/further/it"), trace);
         in_image(&cluster, amends);
     }
 
     in_image(&cluster, "rm /bin; mkdir /bin; mv /usr/bin/file /bin");
-    cluster.ok("update app --undo --keep /bin/file --overwrite /usr");
+    cluster.ok("update app --allow-restart --undo --keep /bin/file --overwrite /usr --release /store");
     assert_eq!(in_image(&cluster, "cat /bin/file; ls /store || echo undone"), "mine undone");
 }
 
@@ -436,15 +439,18 @@ fn an_update_that_can_make_no_way_for_a_link_changes_nothing() {
     for (deed, cause) in [("echo mine > /bin/added", "/bin/added"), ("rm /bin/added /bin/own", "/bin/own")] {
         in_image(&cluster, deed);
         let before = look();
-        cluster.refused("update app --image image2", cause);
+        cluster.refused("update app --allow-restart --image image2", cause);
         assert_eq!(look(), before);
     }
 
     in_image(&cluster, "echo mine > /bin/own");
-    cluster.refused("update app --image image2", "/bin: it leads to /bin/own");
-    cluster.refused("update app --image image2 --overwrite /bin --keep /bin/own", "only with all of /bin");
+    cluster.refused("update app --allow-restart --image image2", "/bin: it leads to /bin/own");
+    cluster.refused(
+        "update app --allow-restart --image image2 --overwrite /bin --keep /bin/own",
+        "only with all of /bin",
+    );
     in_image(&cluster, "mkdir -p /usr/bin; mv /bin/own /usr/bin; rm -r /bin; ln -s usr/bin /bin");
-    cluster.ok("update app --image image2 --keep /usr/bin/own --overwrite /usr/bin/file");
+    cluster.ok("update app --allow-restart --image image2 --keep /usr/bin/own --overwrite /usr/bin/file");
     assert_eq!(in_image(&cluster, "cat /bin/file /bin/own"), "new mine");
 }
 
@@ -453,9 +459,9 @@ fn a_link_to_the_programs_files_goes_or_gets_another_target_only_if_it_is_named(
     let script = "mkdir -p 1/a 1/b 2/a 2/b; ln -s a 1/data; ln -s b 2/data; ln -s a 2/added";
     let cluster = between_images(script, "", "");
     in_image(&cluster, "echo mine | tee /data/it /added/it");
-    cluster.refused("update app --undo --overwrite /data", "/added: it leads to /a/it");
-    cluster.refused("update app --undo --overwrite /added", "/data: it leads to /b/it");
-    cluster.ok("update app --undo --overwrite /data --overwrite /added");
+    cluster.refused("update app --allow-restart --undo --overwrite /data", "/added: it leads to /a/it");
+    cluster.refused("update app --allow-restart --undo --overwrite /added", "/data: it leads to /b/it");
+    cluster.ok("update app --allow-restart --undo --overwrite /data --overwrite /added");
     assert_eq!(in_image(&cluster, "readlink /data; readlink /added; cat /a/it /b/it"), "a mine mine");
 }
 
@@ -469,11 +475,12 @@ fn links_and_folders_that_hide_nothing_stop_no_update() {
         "--copy seed:/data",
         "mkdir /v1/__pycache__; echo mine | tee /var/run/it /state/it /data/it",
     );
-    cluster.refused("update app --image image2", "/state: it leads to /state/it");
-    cluster.ok("update app --image image2 --keep /state");
+    cluster.refused("update app --allow-restart --image image2", "/state: it leads to /state/it");
+    let kept = "--keep /state --keep /run --keep /data --keep /store/it";
+    cluster.ok(&format!("update app --allow-restart --image image2 --release / {kept}"));
     let look = || in_image(&cluster, "cat /var/run/it /state/it /data/it; readlink /current; readlink /log");
     assert_eq!(look(), "mine mine mine v2 /dev/stdout");
-    cluster.ok("update app --undo");
+    cluster.ok("update app --allow-restart --undo");
     assert_eq!(look(), "mine mine mine v1 /dev/null");
 }
 
@@ -482,7 +489,7 @@ fn a_seed_does_not_take_the_place_of_a_link_that_has_gone_with_its_folder() {
     let script = "mkdir -p 1/srv 1/store 2/store 2/next/data; ln -s ../store 1/srv/data
         ln -s next 2/srv; echo seed > 2/next/data/db";
     let cluster = from_first_image(script, "", "echo mine > /srv/data/db");
-    cluster.refused("update app --image image2", "/srv/data: it leads to /store/db");
+    cluster.refused("update app --allow-restart --image image2", "/srv/data: it leads to /store/db");
     assert_eq!(in_image(&cluster, "cat /store/db /srv/data/db"), "mine mine");
 }
 
@@ -509,7 +516,7 @@ fn an_update_keeps_the_links_that_every_service_has() {
     let script = "mkdir -p 1/dev 2/var/run/app; ln -s /proc/self/fd 1/dev/fd; echo new > 2/var/run/app/it";
     let cluster = between_images(script, "", "");
     assert_eq!(in_image(&cluster, "readlink /dev/fd; cat /var/run/app/it"), "/proc/self/fd new");
-    cluster.ok("update app --undo");
+    cluster.ok("update app --allow-restart --undo");
     assert_eq!(in_image(&cluster, "readlink /var/run"), "../run");
 }
 
@@ -518,7 +525,7 @@ fn each_version_of_a_file_has_a_time_of_its_own_though_its_images_give_all_the_s
     let cluster = between_images("for it in 1 2; do echo $it > $it/code; echo same > $it/same; done", "", "");
     let time = |path| in_image(&cluster, &format!("stat -c %Y {path}")).parse::<u64>().unwrap();
     let second = time("/code");
-    cluster.ok("update app --undo");
+    cluster.ok("update app --allow-restart --undo");
     let third = time("/code");
     assert!(1000 < second && second < third, "{second}, {third}");
     assert_eq!(time("/same"), 1000);
@@ -532,23 +539,23 @@ fn a_jar_keeps_its_time_beside_its_archive_and_pythons_source_never_gets_an_earl
         done; touch -d @2000 2/a.py";
     prepare(&cluster, &format!("{script}; {} > 3/app.cds", class_data("/app/a.jar")));
     cluster.ok("run app --copy 1:/app -- sleep 600");
-    cluster.ok("update app --copy 2:/app");
+    cluster.ok("update app --allow-restart --copy 2:/app");
     let time = |name| cluster.ok(&format!("exec app -- stat -c %Y /app/{name}"));
     assert_ne!(time("a.jar"), "1000\n");
-    cluster.ok("update app --copy 3:/app");
+    cluster.ok("update app --allow-restart --copy 3:/app");
     assert_eq!(["a.jar", "a.py"].map(|name| time(name) == "1000\n"), [true, false]);
 
     // The same jar, built again.
     prepare(&cluster, "touch -d @3000 3/a.jar; echo again >> 3/app.cds");
-    cluster.ok("update app --copy 3:/app");
+    cluster.ok("update app --allow-restart --copy 3:/app");
     assert_eq!(time("a.jar"), "3000\n");
     prepare(&cluster, "touch -d @4000 3/a.jar; echo again >> 3/a.py");
-    cluster.ok("update app --copy 3:/app");
+    cluster.ok("update app --allow-restart --copy 3:/app");
     assert_eq!(time("a.jar"), "3000\n");
 
     // Another jar, with the time of one before the last.
     prepare(&cluster, "echo 4 > 3/a.jar; touch -d @1000 3/a.jar");
-    cluster.ok("update app --copy 3:/app");
+    cluster.ok("update app --allow-restart --copy 3:/app");
     assert_ne!(time("a.jar"), "1000\n");
 }
 
@@ -557,19 +564,19 @@ fn a_program_that_restarts_with_a_higher_memory_limit_has_that_from_its_start() 
     let cluster = three_nodes();
     cluster.ok("run app -- sleep 600");
     cluster.ok("exec app -- sh -c 'head -c 40M /dev/zero > /dev/shm/large'");
-    cluster.refused("update app --memory 32M -e A=1", "--undo");
-    cluster.ok("update app --undo");
+    cluster.refused("update app --allow-restart --memory 32M -e A=1", "--undo");
+    cluster.ok("update app --allow-restart --undo");
 }
 
 #[test]
 fn undo_takes_back_a_new_reserve_and_nothing_before_it() {
     let cluster = three_nodes();
     cluster.ok("run app --reserve 50M -- sleep 600");
-    cluster.ok("update app -- sleep 601");
+    cluster.ok("update app --allow-restart -- sleep 601");
     let service = || cluster.fleet().services.into_values().next().unwrap();
     let before = service();
     cluster.ok("update app --reserve 100M");
-    assert_eq!(cluster.ok("update app --undo"), "app is updated\n");
+    assert_eq!(cluster.ok("update app --allow-restart --undo"), "app is updated\n");
     let after = service();
     assert_eq!(
         (after.spec, after.reserve, after.intent.run),
@@ -678,7 +685,7 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
     );
 
     fs::write(cluster.scratch("fleet"), "a -- false 1\nb -- false 2\n").unwrap();
-    cluster.refused("update a -- false 1", "a exited");
+    cluster.refused("update a --allow-restart -- false 1", "a exited");
     // Until etcd has heard of that, the update passes for unfinished, and `apply` stops there.
     let has_exited = |it: &ProgramState| matches!(it, ProgramState::Exited(_));
     await_value(
@@ -718,7 +725,7 @@ fn nor_does_one_whose_first_service_keeps_being_restarted() {
     cluster.ok("apply --allow-restart -f fleet");
     write("false");
     cluster.refused("apply --allow-restart -f fleet", "line 1");
-    cluster.command("update a -- false").output().unwrap();
+    cluster.command("update a --allow-restart -- false").output().unwrap();
     await_value(|| cluster.status("a").restarts, |restarts| *restarts > 0);
     cluster.refused("apply --allow-restart -f fleet", "a has failed since");
 }
@@ -740,7 +747,7 @@ fn a_tablespace_that_has_never_run_is_updated() {
         "for v in 1 2; do mkdir -p $v/PG_15_202209061; echo $v > $v/PG_15_202209061/table; done",
     );
     cluster.ok("run app --copy 1:/app -- sleep 600");
-    cluster.ok("update app --copy 2:/app");
+    cluster.ok("update app --allow-restart --copy 2:/app");
     assert_eq!(cluster.ok("exec app -- cat /app/PG_15_202209061/table"), "2\n");
 }
 
@@ -773,13 +780,13 @@ fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
         "pg/gone/table",
         "pg/new/table",
     ] {
-        cluster.refused("apply --allow-restart -f fleet", &format!("/app/{path}: it shares a folder with"));
+        cluster.refused("apply --allow-restart -f fleet", &format!("/app/{path}: it would change"));
     }
     assert_eq!(files(), before);
     let keep = ["PG_15_202209061", "logged.db", "written.db", "written.db-wal", "pg"]
         .map(|it| format!("--keep /app/{it}"));
     let apply = format!("apply --allow-restart --healthy-for 0 -f fleet --overwrite /app {}", keep.join(" "));
-    cluster.ok(&format!("{apply} --overwrite /app/pg/hba.conf"));
+    cluster.ok(&format!("{apply} --overwrite /app/pg/hba.conf --release /tmp --release /var/tmp"));
     let spaces = "PG_15_202209061/table:1 PG_16_202307071/table:2";
     let kept = "logged.db-wal:own logged.db:1 pg/base/table:1 pg/global/pg_control:own pg/gone/table:1";
     assert_eq!(
@@ -790,7 +797,7 @@ fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
     );
     cluster.ok("exec app -- touch /tmp/file /var/tmp/file");
     write("");
-    cluster.refused("apply --allow-restart -f fleet", "/app/pg/hba.conf");
+    cluster.refused("apply --allow-restart -f fleet --keep none", "/app/pg/hba.conf");
     cluster.ok(&format!("{apply} --keep /app/PG_16_202307071"));
     assert_eq!(files(), format!("{spaces} {kept} pg/hba.conf:2 server.wal:own written.db:own\n"));
 }
@@ -802,8 +809,8 @@ fn an_update_leaves_a_database_of_an_unknown_kind_whole() {
     cluster.ok("run app --copy 1:/data -- sleep 600");
     cluster.ok("exec app -- sh -c 'echo own >> /data/changes'");
     cluster.refused(
-        "update app --copy 2:/data --keep /data/changes",
-        "/data/table: it shares a folder with /data/changes",
+        "update app --allow-restart --copy 2:/data --keep /data/changes",
+        "/data/table: it would change",
     );
     assert_eq!(cluster.ok("exec app -- cat /data/changes /data/table"), "1\nown\n1\n");
 }
@@ -820,7 +827,7 @@ fn an_update_whose_files_a_recovery_has_lost_can_be_undone() {
     let spares =
         Vec::from_iter(cluster.fleet().nodes.into_keys().filter(|it| *it != survivor && !lost.contains(it)));
     cluster.ok(&format!("dev fault kill {survivor} {} {}", spares[0], spares[1]));
-    cluster.ok("update app --copy 2:/version");
+    cluster.ok("update app --allow-restart --copy 2:/version");
     cluster.ok(&format!("dev fault kill {} {}", lost[0], lost[1]));
     cluster.ok(&format!("dev fault restart {survivor} {} {}", spares[0], spares[1]));
     await_value(
@@ -831,8 +838,8 @@ fn an_update_whose_files_a_recovery_has_lost_can_be_undone() {
     cluster.await_state("app", State::Protected);
 
     cluster.refused("update app --memory 5G", "update app --undo");
-    cluster.ok("update app --undo");
-    assert!(cluster.ok("update app --no-patching").contains("restarted"));
-    cluster.ok("update app --copy 2:/version");
+    cluster.ok("update app --allow-restart --undo");
+    assert!(cluster.ok("update app --allow-restart --no-patching").contains("restarted"));
+    cluster.ok("update app --allow-restart --copy 2:/version");
     assert_eq!(cluster.ok("exec app -- cat /version"), "2");
 }

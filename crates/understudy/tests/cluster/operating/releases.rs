@@ -173,7 +173,7 @@ fn all_that_was_stored_opens_whole(release: Release) {
     cluster.await_state("stopped", State::Exited);
     cluster.ok("start stopped");
     assert_eq!(cluster.ok("exec stopped -- cat /tmp/file"), "written\n");
-    cluster.ok("update stopped --env B=2");
+    cluster.ok("update stopped --allow-restart --env B=2");
     assert_eq!(cluster.ok("exec stopped -- sh -c 'echo $B; cat /tmp/file'"), "2\nwritten\n");
 }
 
@@ -241,11 +241,15 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
     cluster.ok("run app --copy 1:/app -- sleep 600");
     cluster.ok("exec app -- sh -c 'echo mine | tee /app/db /app/log'");
     cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for change in ["update app --copy 2:/app --overwrite /app", "cp 2/db app:/app/db"] {
+    for change in ["update app --allow-restart --copy 2:/app --overwrite /app", "cp 2/db app:/app/db"] {
         cluster.refused(change, "upgrade that node first");
     }
+    for option in ["--job", "--release /app", "--keep /app/db"] {
+        cluster.refused(&format!("update app {option}"), "upgrade that node first");
+        cluster.refused(&format!("run other {option} -- sleep 600"), "upgrade that node first");
+    }
     cluster.ok("cp --overwrite 2/db app:/new");
-    cluster.ok("update app --env A=1");
+    cluster.ok("update app --allow-restart --env A=1");
     cluster.ok("dev fault kill etcd");
     cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
     assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");

@@ -300,7 +300,7 @@ fn each_change_is_logged_with_its_operator_and_without_secrets() {
     let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
     cluster.ok("run kv --env WORD=sesame -- sleep 600");
     cluster.ok("exec kv -- echo sesame");
-    cluster.ok("update kv --env WORD=sesame2");
+    cluster.ok("update kv --allow-restart --env WORD=sesame2");
     cluster.ok("rm kv");
     cluster.as_operator(async |_| {
         let mut control = control_as(&issue(&cluster, Role::Admin)).await;

@@ -7,10 +7,14 @@ use operations::{Content, File, is_jar};
 
 use super::files::Files;
 use super::rebase::take_away;
-use super::sorts::is_named_as_library;
 use super::written::PYTHONS_CACHE;
 use crate::call::Call;
 use crate::fs::{InodeId, Timestamp};
+
+/// Whether Python or Java keeps what it derives from such a file.
+pub(super) fn is_cached_by_time(path: &[u8]) -> bool {
+    path.ends_with(b".py") || is_jar(path)
+}
 
 /// For a new version of the file `id`, which comes with the time `new`.
 pub(super) fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -> i64 {
@@ -27,7 +31,7 @@ pub(super) fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -
 
 /// For a file that an update adds. An earlier one may have taken another version away.
 pub(super) fn time_of_addition(cx: &mut Call, path: &[u8], new: i64) -> i64 {
-    if is_named_as_library(path) || is_jar(path) { now_or_after(cx, 0) } else { new }
+    if is_cached_by_time(path) { now_or_after(cx, 0) } else { new }
 }
 
 /// For a file that `cp` puts in the place of whatever is `present`.

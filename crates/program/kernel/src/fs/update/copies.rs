@@ -4,12 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use model::{FileRule, FileRules, path_text};
 use operations::Content;
 
 use super::files::Files;
-use super::sorts::{has_code, is_code, is_named_as_library, is_named_as_settings, may_be_table};
+use super::neighbours::{is_code, may_be_one_programs};
 use super::view::{Entry, View};
-use super::written::{PYTHONS_CACHE, may_be_database};
+use super::written::PYTHONS_CACHE;
 use super::{folders_above, shown};
 use crate::call::Call;
 use crate::fs::open::is_being_written;
@@ -26,7 +27,11 @@ pub(in crate::fs) struct Replaced<'a> {
     pub by: &'a Content,
 }
 
-pub(in crate::fs) fn check_copy(cx: &mut Call, replaced: &[Replaced]) -> Result<(), String> {
+pub(in crate::fs) fn check_copy(
+    cx: &mut Call,
+    replaced: &[Replaced],
+    rules: &FileRules,
+) -> Result<(), String> {
     let refusal = |path: &[u8], cause: &str| {
         Err(format!(
             "nothing is copied, since {} {cause}. With --overwrite, each file that the copy has is replaced all the \
@@ -37,7 +42,7 @@ pub(in crate::fs) fn check_copy(cx: &mut Call, replaced: &[Replaced]) -> Result<
     if let Some(Replaced { path, .. }) = replaced.iter().find(|it| is_being_written(cx.kernel, it.id)) {
         return refusal(path, "is open for writing, and later writes would be lost: stop the service first");
     }
-    Files::of(cx, |files| link_to_data(files, replaced).or_else(|| part_of_a_database(files, replaced)))
+    Files::of(cx, |files| link_to_data(files, replaced).or_else(|| part_of_a_whole(files, replaced, rules)))
         .map_or(Ok(()), |(path, cause)| refusal(path, &cause))
 }
 
@@ -58,31 +63,28 @@ fn link_to_data<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option<(&'a 
     })
 }
 
-/// A file of data that would change, and why that may not fit the rest.
-fn part_of_a_database<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option<(&'a [u8], String)> {
-    let going = BTreeSet::from_iter(replaced.iter().map(|it| it.id));
-    let (mut left, mut with_code) = (BTreeMap::new(), BTreeMap::new());
+/// A file that would change, and is neither code nor the release's, while a written one stays in a folder above it.
+fn part_of_a_whole<'a>(
+    files: &mut Files,
+    replaced: &'a [Replaced],
+    rules: &FileRules,
+) -> Option<(&'a [u8], String)> {
+    let (going, mut left) = (BTreeSet::from_iter(replaced.iter().map(|it| it.id)), BTreeMap::new());
     let written = replaced.iter().filter(|it| files.fs.tree.inodes[it.id].has_own_bytes());
-    let with_new_log = BTreeSet::from_iter(written.flat_map(|it| folders_above(&it.path)));
+    let with_written = BTreeSet::from_iter(written.flat_map(|it| folders_above(&it.path)));
     replaced.iter().find_map(|Replaced { path, id, by }| {
-        if files.holds(*id, by) || is_named_as_settings(path) || is_named_as_library(path) {
+        let is_released = matches!(rules.of(&path_text::from_bytes(path)), Some(FileRule::Release(_)));
+        if files.holds(*id, by) || is_released && !files.fs.tree.inodes[*id].has_own_bytes() {
             return None;
         }
-        let is_written = files.fs.tree.inodes[*id].has_own_bytes();
-        let mut is_table = !is_written && may_be_table(files, path, *id);
-        let mut folders = folders_above(path).enumerate().filter(|(_, folder)| may_be_database(folder));
-        let cause = folders.find_map(|(depth, folder)| {
-            let cause = left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone();
-            // The copy replaces the tables together with all that was written nearest to them.
-            is_table &= cause.is_some() || !with_new_log.contains(folder);
-            let cause = cause?;
-            let is_database = depth == 0 && is_written
-                || is_table
-                || !*with_code.entry(folder).or_insert_with(|| has_code(files, folder, MOST_NAMES));
-            is_database.then_some(cause)
+        // A copy that brings a folder's written files too is whole, whatever is written further up.
+        let top = folders_above(path).find(|it| with_written.contains(it)).unwrap_or_default();
+        let folders = folders_above(path).filter(|it| it.len() >= top.len() && may_be_one_programs(it));
+        let cause = folders.into_iter().find_map(|folder| {
+            left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone()
         })?;
         // That pins it, so only then are its contents known.
-        let is_harmless = is_code(files, &View::default(), path) || files.holds(*id, by);
+        let is_harmless = is_code(files, path) || files.holds(*id, by);
         (!is_harmless).then_some((&path[..], cause))
     })
 }

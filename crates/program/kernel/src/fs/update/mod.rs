@@ -8,10 +8,10 @@ mod copies;
 mod executable;
 mod files;
 mod hard_links;
+mod neighbours;
 mod other_tree;
 mod rebase;
 mod rule;
-mod sorts;
 mod view;
 mod written;
 
@@ -25,8 +25,8 @@ pub(super) use self::hard_links::join_hard_links;
 pub use self::other_tree::Claimed;
 pub(super) use self::other_tree::renew_outdated;
 pub(crate) use self::rebase::rebase;
+use self::rule::Rule;
 use self::view::View;
-use self::written::Written;
 use crate::{Kernel, Launch};
 
 /// Two paths and their explanation fit in a line of an outcome.
@@ -44,7 +44,7 @@ impl Kernel {
         may_be_i386: bool,
     ) -> Vec<String> {
         let files = &mut self.files_beside(source);
-        let mut objections = rule::objections(files, &mut Written::default(), update);
+        let mut objections = Rule::new(files, update).objections(files);
         let after = &View::after(update);
         let start = executable::find(files, after, launch, may_be_i386);
         objections.extend(start.and_then(|()| executable::require_whole(files, after, update)).err());

@@ -10,7 +10,7 @@ use model::path_text;
 use state::{ContentHash, RecordSink, Saved};
 
 use super::files::{FileSource, Files};
-use super::sorts::is_code;
+use super::neighbours::{has_code, is_code, is_near_written, may_be_one_programs};
 use super::view::{Entry, View};
 use super::written::Written;
 use super::{abridged, folders_above, shown};
@@ -34,7 +34,7 @@ pub struct Claimed {
 
 /// These are meant for a copy that was loaded for the purpose. `source` has the old base.
 impl Kernel {
-    /// Pins the files of `system` that the program has moved or linked, and those of any database in which it has written.
+    /// Pins the files of `system` that the program has moved or linked, and those of any folder without code in which it has written.
     pub fn claim_system_files(&mut self, source: &mut dyn FileSource, system: &mut dyn Base) -> Claimed {
         let (files, mut claimed) = (&mut self.files_beside(source), Claimed::default());
         let mut is_of_system = |path: &[u8]| entry(system, path).is_some();
@@ -45,7 +45,10 @@ impl Kernel {
 
         let (mut written, mut remaining) = (Written::default(), vec![(b"/".to_vec(), InodeId::ROOT)]);
         while let Some((path, id)) = remaining.pop() {
-            if written.in_database(files, &path, id).is_some() {
+            if may_be_one_programs(&path)
+                && written.beneath(files, &path, id).is_some()
+                && !has_code(files, &path)
+            {
                 tops.push(id);
                 continue;
             }
@@ -125,7 +128,7 @@ impl Claimed {
     }
 }
 
-/// No process runs. As in any update, only code changes where the program has written.
+/// No process runs. Only code changes where the program has written.
 pub(in crate::fs) fn renew_outdated(cx: &mut Call) {
     Files::of(cx, |files| {
         let (mut written, mut due) = (Written::default(), Vec::new());
@@ -135,8 +138,8 @@ pub(in crate::fs) fn renew_outdated(cx: &mut Call) {
             if !files.is_outdated(id, &path) {
                 files.fs.outdated.remove(&id);
             } else if files.is_folder(id)
-                || is_code(files, &View::default(), &path)
-                || written.around(files, &path).is_none()
+                || is_code(files, &path)
+                || !is_near_written(files, &mut written, &path)
             {
                 due.push((path, id));
             }
@@ -233,6 +236,7 @@ fn is_link_to_data(files: &mut Files, written: &mut Written, path: &[u8]) -> boo
     }
     let Ok((end, Entry::Present(id))) = View::default().resolve(files, path) else { return false };
     written.at_end_of_link(files, &end, id).is_some()
+        || !is_code(files, &end) && is_near_written(files, written, &end)
 }
 
 fn is_in_use(tree: &Tree, id: InodeId) -> bool {

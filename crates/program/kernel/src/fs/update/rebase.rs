@@ -3,14 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use abi::Errno;
-use model::{Override, path_text};
+use model::path_text;
 use operations::{Change, Content, File, FileUpdate, Listing, MAX_LISTED, Outcome, Retimed};
 
 use super::caches::{distinct_time, time_of_addition};
 use super::files::Files;
-use super::rule;
-use super::sorts::is_named_as_library;
-use super::written::Written;
+use super::rule::Rule;
 use super::{folders_above, shown};
 use crate::call::{Call, require};
 use crate::fs::import::{child, footprint, is_name, put, read, require_room};
@@ -26,19 +24,18 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     let needed = footprint_of_rebase(cx, &update.changes).map_err(failed)?;
     require_room(cx, needed)?;
     // Before any file is put in, which would look like the program's own.
-    let written = &mut Written::default();
-    let objections = Files::of(cx, |files| rule::objections(files, written, &update));
+    let rule = Files::of(cx, |files| Rule::new(files, &update));
+    let objections = Files::of(cx, |files| rule.objections(files));
     if !objections.is_empty() {
         return Ok(Outcome::Objections(objections));
     }
     // A server may tell by their times which of its files is the latest.
-    let (retimed, frozen): (Vec<_>, Vec<_>) = Files::of(cx, |files| {
-        update.retimed.iter().partition(|Retimed { path, .. }| match update.overrides.of(path) {
-            Some(decision) => decision == Override::Overwrite,
-            // The archive that Java has, which it may have made itself, records the old one.
-            None if operations::is_jar(path.as_bytes()) && !update.dated.contains(path) => false,
-            None => is_named_as_library(path.as_bytes()) || written.around(files, path.as_bytes()).is_none(),
-        })
+    let (retimed, frozen): (Vec<_>, Vec<_>) = update.retimed.iter().partition(|Retimed { path, .. }| {
+        // The archive that Java has, which it may have made itself, records a jar's old one.
+        match operations::is_jar(path.as_bytes()) {
+            true => update.dated.contains(path) && !update.rules.keeps(path),
+            false => rule.allows(path),
+        }
     });
     let unknown = frozen.iter().filter(|it| known(cx, &it.path).is_none());
     let needed = needed + unknown.map(|it| file_footprint(it.path.as_bytes(), b"")).sum::<u64>();
@@ -46,7 +43,7 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     fix_moved_files(cx, needed)?;
 
     let (kept, mut made): (Vec<_>, Vec<_>) =
-        update.changes.iter().partition(|it| update.overrides.of(&it.path) == Some(Override::Keep));
+        update.changes.iter().partition(|it| update.rules.keeps(&it.path));
     Files::of(cx, |files| made.retain(|change| !is_moot(files, change)));
     for path in kept.iter().map(|it| &it.path).chain(frozen.iter().map(|it| &it.path)) {
         freeze(cx, &path_text::to_bytes(path)).map_err(failed)?;
@@ -108,7 +105,7 @@ fn known(cx: &Call, path: &str) -> Option<InodeId> {
 fn put_in(files: &mut Files, update: &FileUpdate, name: &str) -> Option<Vec<u8>> {
     let change = &update.changes[update.changes.binary_search_by(|it| it.path.as_str().cmp(name)).ok()?];
     let path = path_text::to_bytes(name);
-    let id = files.find(&path).filter(|_| update.overrides.of(name) != Some(Override::Keep))?;
+    let id = files.find(&path).filter(|_| !update.rules.keeps(name))?;
     files.holds(id, &change.file.as_ref()?.content).then_some(path)
 }
 

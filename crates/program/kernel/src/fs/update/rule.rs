@@ -1,17 +1,21 @@
-//! The one rule of updates: in a folder where the program has written, only executables and libraries change
-//! freely. Any other change there, or to a link that leads there, takes the operator's word.
+//! The one rule of updates: once the program has written a file, only paths that the operator has named change.
 //!
-//! The files of a database make sense only together, and no name tells which they are. So data that the program has
-//! read is held to the same rule if it has written anywhere at all.
+//! The files of a database make sense only together, and nothing tells them from pages or settings. So the operator
+//! says what is the release's, and a folder that is may hold no written file but those that are kept.
 
-use model::{Override, path_text};
-use operations::{Change, Content, File, FileUpdate, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
+use std::collections::{BTreeMap, BTreeSet};
+
+use model::{FileRule, path_text};
+use operations::{
+    Change, Content, File, FileUpdate, RELEASE_HOLDS, TAKES_KEEP, TAKES_RELEASE, WAS_WRITTEN,
+    WOULD_BE_DELETED,
+};
 
 use super::files::Files;
-use super::sorts::{is_code, is_named_as_settings, may_be_table};
 use super::view::{Entry, View};
-use super::written::{Written, is_pythons_cache, own_file_beneath};
+use super::written::{Written, find_in_folders, is_pythons_cache, own_file_beneath, written_in};
 use super::{abridged, folders_above, shown};
+use crate::dump::LAST_CORE;
 use crate::fs::{InodeId, Kind};
 
 /// What a change would do to the program's files. The gravest comes first.
@@ -22,62 +26,172 @@ enum Harm {
     /// Its path has one. Only that very path allows it, so that no word on a folder reaches a file which was
     /// written after the refusal, or which that had no room to name.
     Replaces,
-    /// They would stay, and might no longer be found, or fit the others.
-    Mixes,
+    /// They would no longer be found as the program left them. `--overwrite` allows that, and `--release` doesn't.
+    Hides,
 }
 
-/// A line for each change that may not be made.
-pub(super) fn objections(files: &mut Files, written: &mut Written, update: &FileUpdate) -> Vec<String> {
-    let deleted = files.fs.whiteouts.values().cloned().collect();
-    let is_left_behind = |it: &&Change| it.file.is_none() && update.overrides.keep.contains(&it.path);
-    let left_behind = update.changes.iter().filter(is_left_behind).map(|it| path_text::to_bytes(&it.path));
-    let near_settings = Written::but_for(left_behind.collect());
-    let but_for_logs = update.overrides.disregards_logs.then(Written::but_for_logs);
-    let mut judge =
-        Judge { files, written, near_settings, but_for_logs, after: View::after(update), deleted };
-    let objection = |change: &Change| {
-        let (harm, cause) = match update.overrides.of(&change.path) {
-            Some(Override::Keep) => {
-                (Harm::Displaces, judge.objection_to_keeping(&path_text::to_bytes(&change.path))?)
+/// One update, and where the program has written.
+pub(super) struct Rule<'a> {
+    update: &'a FileUpdate,
+    /// The first such file that was found, even if it is kept.
+    written: Option<Vec<u8>>,
+    /// One for each `--keep` that would be needed to cover all, by that option's path.
+    unkept: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// One of those for each folder that has any, at whatever depth.
+    holding: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl<'a> Rule<'a> {
+    pub fn new(files: &mut Files, update: &'a FileUpdate) -> Self {
+        let mut rule = Self { update, written: None, unkept: BTreeMap::new(), holding: BTreeMap::new() };
+        find_in_folders(files, b"/", InodeId::ROOT, |files, folder, id| -> Option<()> {
+            written_in(files, folder, id).into_iter().for_each(|path| rule.note_written(folder, path));
+            None
+        });
+        rule
+    }
+
+    fn note_written(&mut self, folder: &[u8], path: Vec<u8>) {
+        // That one is the kernel's.
+        if path == LAST_CORE.as_bytes() {
+            return;
+        }
+        self.written.get_or_insert_with(|| path.clone());
+        let (FileUpdate { changes, rules, .. }, text) = (self.update, &path_text::from_bytes(&path));
+        let is_changed = || changes.binary_search_by(|it| it.path.cmp(text)).is_ok();
+        if rules.keeps(text) || rules.overwrites_by_name(text) && is_changed() {
+            return;
+        }
+        if !self.holding.contains_key(folder) {
+            self.holding.extend(folders_above(&path).map(|it| (it.to_vec(), path.clone())));
+        }
+        // What lies beside it is likely to belong with it, and its successor may have another name.
+        let is_top = rules.named.release.contains(&path_text::from_bytes(folder));
+        self.unkept.entry(if is_top { path.clone() } else { folder.to_vec() }).or_insert(path);
+    }
+
+    /// Whether a path that the program has not touched may change.
+    pub fn allows(&self, path: &str) -> bool {
+        match self.update.rules.of(path) {
+            None => self.written.is_none(),
+            Some(FileRule::Release(top)) => !self.holding.contains_key(&path_text::to_bytes(top)),
+            Some(FileRule::Overwrite) => true,
+            Some(FileRule::Keep) => false,
+        }
+    }
+
+    /// A line for each change that may not be made.
+    pub fn objections(&self, files: &mut Files) -> Vec<String> {
+        let (update, deleted) = (self.update, files.fs.whiteouts.values().cloned().collect());
+        let mut judge = Judge { files, written: Written::default(), after: View::after(update), deleted };
+        let (mut harms, mut unnamed) = (Vec::new(), Vec::new());
+        for change in &update.changes {
+            match judge.judge(update, change) {
+                Finding::Harmful(harm, cause) => harms.push((harm, line(change.path.as_bytes(), &cause))),
+                Finding::Plain if !self.allows(&change.path) => unnamed.push(change.path.as_str()),
+                Finding::Plain | Finding::Free => {}
             }
-            decision => judge.objection(update, change, decision.is_some())?,
-        };
-        Some((harm, format!("{}: {cause}", shown(change.path.as_bytes()))))
-    };
-    let mut found = Vec::from_iter(update.changes.iter().filter_map(objection));
-    found.sort_by_key(|(harm, _)| *harm);
-    abridged(found.into_iter().map(|(_, line)| line).collect())
+        }
+        harms.sort_by_key(|(harm, _)| *harm);
+        abridged(harms.into_iter().map(|(_, line)| line).chain(self.ask_for_names(&unnamed)).collect())
+    }
+
+    /// Each option that is needed comes before the lines that only repeat one, which may be cut off.
+    fn ask_for_names(&self, paths: &[&str]) -> Vec<String> {
+        let (mut groups, mut tops, mut rest) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), Vec::new());
+        for text in paths {
+            let path = path_text::to_bytes(text);
+            if let Some(FileRule::Release(top)) = self.update.rules.of(text) {
+                let top = path_text::to_bytes(top);
+                let cause =
+                    format!("{RELEASE_HOLDS}{}, which the program has changed", shown(&self.holding[&top]));
+                rest.push(line(text.as_bytes(), &cause));
+                tops.insert(top);
+            } else {
+                let is_clear = |it: &&[u8]| *it != b"/" && !self.holding.contains_key(*it);
+                let widest = folders_above(&path).take_while(is_clear).last().unwrap_or(&path).to_vec();
+                groups.entry(widest).or_default().push(path);
+            }
+        }
+        let mut first = Vec::new();
+        for (kept, own) in &self.unkept {
+            let mut above = folders_above(kept);
+            if above
+                .find(|it| tops.contains(*it) || self.unkept.contains_key(*it))
+                .is_some_and(|it| tops.contains(it))
+            {
+                first.push(line(
+                    own,
+                    &format!("the program has changed it within a release{TAKES_KEEP}{}", shown(kept)),
+                ));
+            }
+        }
+        if let Some(written) = self.written.as_ref().filter(|_| !groups.is_empty()) {
+            first.push(format!(
+                "the program has changed {}, so only paths that are named may change",
+                shown(written)
+            ));
+        }
+        for paths in groups.values() {
+            let covers_all =
+                |top: &&[u8]| paths.iter().all(|it| it == top || folders_above(it).any(|it| it == *top));
+            let top = [&paths[0][..]].into_iter().chain(folders_above(&paths[0])).find(covers_all);
+            let cause = format!("it would change{TAKES_RELEASE}{}", shown(top.unwrap_or_default()));
+            first.push(line(&paths[0], &cause));
+            rest.extend(paths[1..].iter().map(|path| line(path, &cause)));
+        }
+        first.into_iter().chain(rest).collect()
+    }
+}
+
+fn line(path: &[u8], cause: &str) -> String {
+    format!("{}: {cause}", shown(path))
+}
+
+enum Finding {
+    /// It changes no contents.
+    Free,
+    /// It touches nothing of the program's, but what it brings may not fit that.
+    Plain,
+    Harmful(Harm, String),
 }
 
 struct Judge<'a, 'f> {
     files: &'a mut Files<'f>,
-    written: &'a mut Written,
-    /// The next program's settings can't be about a file that its release lacks, and that stays only by name.
-    near_settings: Written,
-    /// In a rollout's undo, what counts against data that was only read.
-    but_for_logs: Option<Written>,
+    written: Written,
     after: View<'a>,
     /// What the program deleted from an earlier base.
-    deleted: std::collections::BTreeSet<String>,
+    deleted: BTreeSet<String>,
 }
 
 impl Judge<'_, '_> {
-    fn objection(&mut self, update: &FileUpdate, change: &Change, may_mix: bool) -> Option<(Harm, String)> {
+    fn judge(&mut self, FileUpdate { rules, of_system, .. }: &FileUpdate, change: &Change) -> Finding {
         let (path, new) = (&path_text::to_bytes(&change.path)[..], change.file.as_ref());
-        let present = self.files.find(path);
-        if new.is_some_and(|new| self.leaves_contents(path, present, new)) {
-            return None;
-        } else if let Some(cause) = new.and_then(|new| self.displaced(path, present, &new.content)) {
-            return Some((Harm::Displaces, format!("{cause}{WOULD_BE_DELETED}")));
-        } else if is_pythons_cache(path) {
-            return None;
-        } else if present.is_some_and(|id| self.files.is_own(id, path)) {
-            let is_named = update.overrides.overwrites_by_name(&change.path);
-            return (!is_named).then(|| (Harm::Replaces, WAS_WRITTEN.to_owned()));
-        } else if may_mix {
-            return None;
+        if rules.keeps(&change.path) {
+            return self
+                .objection_to_keeping(path)
+                .map_or(Finding::Free, |it| Finding::Harmful(Harm::Displaces, it));
         }
-        Some((Harm::Mixes, self.mixed(change, present, update.of_system.contains(&change.path))?))
+        let (present, content) = (self.files.find(path), new.map(|it| &it.content));
+        if new.is_some_and(|new| self.leaves_contents(path, present, new)) {
+            return Finding::Free;
+        } else if let Some(cause) = content.and_then(|new| self.displaced(path, present, new)) {
+            return Finding::Harmful(Harm::Displaces, format!("{cause}{WOULD_BE_DELETED}"));
+        } else if is_pythons_cache(path) || rules.overwrites_by_name(&change.path) {
+            return Finding::Free;
+        } else if present.is_some_and(|id| self.files.is_own(id, path)) {
+            return Finding::Harmful(Harm::Replaces, WAS_WRITTEN.to_owned());
+        } else if rules.of(&change.path) == Some(FileRule::Overwrite) || present.is_none() && new.is_none() {
+            return Finding::Free;
+        } else if let Some(cause) = self.conflict(change, path, present) {
+            return Finding::Harmful(Harm::Hides, cause);
+        }
+        let is_only_folder = present.is_none_or(|id| self.files.is_folder(id))
+            && content.is_none_or(|it| *it == Content::Directory);
+        // A folder comes and goes with its files, which are judged by themselves. Machines differ in their empty ones.
+        let is_free = is_only_folder
+            && (self.after.changes_beneath(path).next().is_some() || of_system.contains(&change.path));
+        if is_free { Finding::Free } else { Finding::Plain }
     }
 
     /// Whether only a mode or an owner changes, or the program has made this very change.
@@ -111,52 +225,18 @@ impl Judge<'_, '_> {
         what.map(|what| format!("it is {what}"))
     }
 
-    fn mixed(
-        &mut self,
-        Change { path: text, existed, file }: &Change,
-        present: Option<InodeId>,
-        is_of_system: bool,
-    ) -> Option<String> {
-        let (path, content) = (&path_text::to_bytes(text)[..], file.as_ref().map(|file| &file.content));
-        match (present, content) {
-            (None, None) => return None,
-            (None, Some(_)) if *existed || self.deleted.contains(text) => {
-                return Some("the program has deleted or moved it".into());
+    /// What the program has done that the change would take back, or put out of its reach.
+    fn conflict(&mut self, change: &Change, path: &[u8], present: Option<InodeId>) -> Option<String> {
+        match present {
+            None if change.existed || self.deleted.contains(&change.path) => {
+                Some("the program has deleted or moved it".into())
             }
-            (None, Some(_)) => {
-                if let Some((obstacle, _)) = self.obstacle(path) {
-                    return Some(format!("{} is in its way", shown(obstacle)));
-                }
-            }
-            (Some(id), _) => {
-                if let Some(own) = self.hidden(path, id, content) {
-                    return Some(format!("it leads to {}, which the program has changed", shown(&own)));
-                }
+            None => Some(format!("{} is in its way", shown(self.obstacle(path)?.0))),
+            Some(id) => {
+                let own = self.hidden(path, id, change.file.as_ref().map(|file| &file.content))?;
+                Some(format!("it leads to {}, which the program has changed", shown(&own)))
             }
         }
-        let written = if is_named_as_settings(path) { &mut self.near_settings } else { &mut *self.written };
-        let Some(own) = written.around(self.files, path) else {
-            present.filter(|id| !is_of_system && may_be_table(self.files, path, *id))?;
-            let written = self.but_for_logs.as_mut().unwrap_or(self.written);
-            return Some(format!("{WAS_READ}{}", shown(&written.possible_log_of(self.files, path)?)));
-        };
-        let is_free = match (present, content) {
-            // Machines differ in their empty folders, under `/run` above all.
-            _ if is_of_system
-                && present.is_none_or(|id| self.files.is_folder(id))
-                && content.is_none_or(|it| *it == Content::Directory) =>
-            {
-                true
-            }
-            // A folder comes and goes with its files, which are judged by themselves.
-            (None, Some(Content::Directory)) => self.after.changes_beneath(path).next().is_some(),
-            (Some(id), None) if self.files.is_folder(id) => self.after.changes_beneath(path).next().is_some(),
-            _ => {
-                (present.is_none() || is_code(self.files, &View::default(), path))
-                    && (content.is_none() || is_code(self.files, &self.after, path))
-            }
-        };
-        (!is_free).then(|| format!("it shares a folder with {}, which the program has changed", shown(&own)))
     }
 
     fn objection_to_keeping(&mut self, path: &[u8]) -> Option<String> {

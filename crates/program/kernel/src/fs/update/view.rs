@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
 
 use abi::Errno;
-use model::{Override, path_text};
+use model::path_text;
 use operations::{Content, File, FileUpdate};
 
 use super::files::{Bytes, Files};
@@ -61,8 +61,8 @@ impl Entry {
 }
 
 impl<'a> View<'a> {
-    pub fn after(FileUpdate { changes, overrides, .. }: &'a FileUpdate) -> Self {
-        let made = changes.iter().filter(|change| overrides.of(&change.path) != Some(Override::Keep));
+    pub fn after(FileUpdate { changes, rules, .. }: &'a FileUpdate) -> Self {
+        let made = changes.iter().filter(|change| !rules.keeps(&change.path));
         Self(made.map(|change| (path_text::to_bytes(&change.path), change.file.as_ref())).collect())
     }
 

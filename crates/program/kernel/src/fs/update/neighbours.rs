@@ -1,0 +1,71 @@
+//! What may belong with a written file, where no operator has said: in a `cp`, and in an import onto other system files.
+//!
+//! Both change what they are told to, so this can only hold back more. No update depends on it.
+
+use std::collections::VecDeque;
+
+use super::caches::is_cached_by_time;
+use super::files::{Bytes, Files};
+use super::folders_above;
+use super::view::View;
+use super::written::Written;
+use crate::Backing;
+use crate::fs::tree::join;
+use crate::fs::{BaseKind, Blob, is_standard_directory};
+
+/// Whether a folder may be one program's, unlike `/tmp`, `/opt` or `/etc/ssl`, which Linux's layout shares among all.
+pub(super) fn may_be_one_programs(folder: &[u8]) -> bool {
+    let is_shared =
+        |it| matches!(it, "/" | "/dev" | "/etc" | "/opt" | "/usr" | "/var") || is_standard_directory(it);
+    !(folder.starts_with(b"/etc/") || str::from_utf8(folder).is_ok_and(is_shared))
+}
+
+/// Whether the program has written in the folder of `path`, or anywhere in a folder of its own above that.
+pub(super) fn is_near_written(files: &mut Files, written: &mut Written, path: &[u8]) -> bool {
+    let (own, top) =
+        (folders_above(path).next(), folders_above(path).filter(|it| may_be_one_programs(it)).last());
+    match top.or(own).and_then(|folder| Some((folder, files.find(folder)?))) {
+        Some((folder, id)) if top.is_some() => written.beneath(files, folder, id).is_some(),
+        Some((folder, id)) => written.directly_in(files, folder, id).is_some(),
+        None => false,
+    }
+}
+
+/// Whether a path leads to an executable or a library.
+pub(super) fn is_code(files: &mut Files, path: &[u8]) -> bool {
+    let Ok((end, entry)) = View::default().resolve(files, path) else { return false };
+    entry.bytes(files).is_ok_and(|bytes| is_cached_by_time(&end) || begins_as_executable(files, bytes))
+}
+
+fn begins_as_executable(files: &mut Files, bytes: Bytes) -> bool {
+    files.read(bytes, 0, 4).is_ok_and(|head| head == b"\x7fELF" || head.starts_with(b"#!"))
+}
+
+/// Whether the base has any in a folder, or beneath it. This brings no name into the tree.
+pub(super) fn has_code(files: &mut Files, folder: &[u8]) -> bool {
+    let mut remaining = VecDeque::from([folder.to_vec()]);
+    while let Some(folder) = remaining.pop_front() {
+        for (name, entry) in files.source.base().list(&folder).unwrap_or_default() {
+            let path = join(&folder, &name);
+            match entry.kind {
+                BaseKind::Directory => remaining.push_back(path),
+                BaseKind::File { .. } if is_cached_by_time(&path) || is_shared_object(&name) => return true,
+                BaseKind::File { .. } if entry.permissions & 0o111 != 0 && may_run(files, &path) => {
+                    return true;
+                }
+                _ => {}
+            }
+        }
+    }
+    false
+}
+
+fn is_shared_object(name: &[u8]) -> bool {
+    name.split(|byte| *byte == b'.').skip(1).any(|part| part == b"so")
+}
+
+/// After an import there may be nothing to go by but its mode.
+fn may_run(files: &mut Files, path: &[u8]) -> bool {
+    let Ok(Blob { hash, size }) = files.source.base().pin(path) else { return true };
+    begins_as_executable(files, Bytes { backing: Some(Backing::Blob(hash)), size })
+}
