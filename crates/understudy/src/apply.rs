@@ -18,6 +18,7 @@ use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
 use crate::overrides::OverrideOptions;
 use crate::program::{Inputs, scratch_blobs};
+use crate::references::{Reference, ReferenceKeys};
 use crate::rollout::{Pace, Place, Rollout, Step, require_no_restart};
 use crate::run::ServiceOptions;
 use crate::system_files;
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// Show each difference and who would restart, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// Show the values of the variables that differ, which may be secret
+    #[arg(long, requires = "dry_run")]
+    show_env: bool,
     /// Let it end running programs, which lose their memory and connections
     // Lets a new command, variable or file take effect. Off because one slip in the file could end every
     // program. Turn it on once --dry-run shows what you meant. See journal/rollouts.md.
@@ -68,6 +72,8 @@ struct Entry {
     options: ServiceOptions,
     /// Its `--files`, if it has that. The spec is then known only once the cluster has been asked.
     files: Option<String>,
+    /// The spec lacks their variables until then too.
+    references: Vec<Reference>,
     spec: ServiceSpec,
 }
 
@@ -115,7 +121,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             blobs: &blobs,
         };
         if dry_run {
-            show(cluster, fleet, plan, &blobs).await?;
+            show(cluster, fleet, plan, arguments.show_env, &blobs).await?;
             return rollout.rehearse().await;
         } else if !allow_restart {
             require_no_restart(fleet, outdated, "--dry-run shows why, and ")?;
@@ -163,18 +169,18 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 }
 
 fn read(file: &Path, inputs: &mut Inputs, blobs: &BlobStore) -> Result<Vec<Entry>> {
-    let entry = |(place, Line { files, service: options }): (String, Line)| {
+    let entry = |(place, Line { files, env_ref: references, service: options }): (String, Line)| {
         let spec = files
             .is_none()
             .then(|| options.to_spec(inputs, blobs))
             .transpose()
             .with_context(|| place.clone())?;
-        Ok(Entry { place, options, files, spec: spec.unwrap_or_default() })
+        Ok(Entry { place, options, files, references, spec: spec.unwrap_or_default() })
     };
     fleet_file::parse(&read_lines(file)?, file)?.into_iter().map(entry).collect()
 }
 
-/// Finds what each `--files` stands for, and keeps a line from counting as changed for what means nothing, such as its
+/// Finds what each `--files` and `--env-ref` stands for, and keeps a line from counting as changed for what means nothing, such as its
 /// files' times. Gives the specs that the lines differed from.
 async fn compare(
     cluster: &Cluster,
@@ -193,11 +199,17 @@ async fn compare(
         match running.get(&name) {
             Some(service)
                 if service.spec != SpecDigest::of(&entry.spec)
+                    || !entry.references.is_empty()
                     || *refresh_system
                     || !overrides.overwrite.is_empty() =>
             {
                 differing.push((*service, entry))
             }
+            None if !entry.references.is_empty() => bail!(
+                "{place}: there is no {name} to have the value of --env-ref {}: give it with --env or --env-file, as \
+                 `understudy spec --show-env` does",
+                entry.references[0].variable
+            ),
             _ => ensure!(
                 entry.files.is_none(),
                 "{place}: there is no {name} to have those --files: name them with --image or --copy"
@@ -209,13 +221,15 @@ async fn compare(
     fetch_listings(cluster, fleet, pairs, blobs).await;
     // Many services go from one list of files to the same other.
     let (began, mut listings) = (Instant::now(), BTreeMap::new());
-    for (service, Entry { place, options, files, spec }) in differing {
+    let keys = ReferenceKeys::of(cluster).await?;
+    for (service, Entry { place, options, files, references, spec }) in differing {
         let old = &old_specs[&service.spec];
         let compared = async {
             if let Some(id) = files {
                 let holder = spec_with_files(cluster, service, old, id).await?;
                 *spec = options.spec_around(options.program.with_files_of(&holder.program, inputs)?)?;
             }
+            keys.resolve(cluster, (service, &old.program), references, &mut spec.program).await?;
             spec.program.tree = old.program.tree;
             if *refresh_system {
                 system_files::refresh(cluster, fleet, service, &mut spec.program, began).await?;
@@ -263,7 +277,13 @@ async fn spec_with_files(
     Ok(spec)
 }
 
-async fn show(cluster: &Cluster, fleet: &Fleet, plan: &Plan<'_>, blobs: &BlobStore) -> Result<()> {
+async fn show(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    plan: &Plan<'_>,
+    shows_env: bool,
+    blobs: &BlobStore,
+) -> Result<()> {
     for outdated @ Step { service, old, new: spec, reserve, .. } in &plan.outdated {
         let effect = match () {
             () if outdated.restarts(fleet) => "would restart, and lose its memory and connections",
@@ -274,7 +294,7 @@ async fn show(cluster: &Cluster, fleet: &Fleet, plan: &Plan<'_>, blobs: &BlobSto
         if let Some(listing) = old.program.listing.filter(|it| Some(*it) != spec.program.listing) {
             cluster.fetch_blob(fleet, service, listing, blobs).await?;
         }
-        let lines = differences((old, service.reserve), (spec, *reserve), blobs)?;
+        let lines = differences((old, service.reserve), (spec, *reserve), shows_env, blobs)?;
         lines.iter().for_each(|line| println!("  {line}"));
     }
     plan.launches.iter().for_each(|launch| println!("{} would start", launch.name));

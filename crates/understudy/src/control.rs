@@ -28,7 +28,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
-    let Setup { cluster, credentials, machine, .. } = arguments.daemon.set_up(home, Role::Control)?;
+    let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Control)?;
     let usual = Timeouts::default();
     let timeouts = Timeouts {
         grace: arguments.grace.unwrap_or(usual.grace),
@@ -36,6 +36,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         ..usual
     };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
-    let Err(error) = runtime.block_on(control::daemon::run(cluster, credentials, machine.listen, timeouts));
+    let Err(error) =
+        runtime.block_on(control::daemon::run((home, data), cluster, credentials, machine.listen, timeouts));
     Err(error)
 }

@@ -11,17 +11,27 @@ use model::{CopiedFile, ServiceSpec};
 
 /// Two images may differ in all their files.
 const MOST_FILES: usize = 100;
+const VARIABLE: &str = "--env ";
 
 /// A line for each difference. Each spec comes with its reserve, and its list of files must be in `blobs`.
+/// Variables' values are left out unless it `shows_env`.
 pub fn differences(
     old: (&ServiceSpec, u64),
     new: (&ServiceSpec, u64),
+    shows_env: bool,
     blobs: &BlobStore,
 ) -> Result<Vec<String>> {
     let options = [old, new].map(|(spec, reserve)| options(spec, reserve));
     let shown = |value: Option<&String>| value.map_or("none", String::as_str).to_owned();
     let mut lines = compare(&options, |name, old, new| {
-        (old != new).then(|| format!("{name}: {} -> {}", shown(old), shown(new)))
+        let change = match (old, new) {
+            _ if old == new => return None,
+            _ if shows_env || !name.starts_with(VARIABLE) => format!("{} -> {}", shown(old), shown(new)),
+            (None, _) => "added".to_owned(),
+            (_, None) => "removed".to_owned(),
+            _ => "changed".to_owned(),
+        };
+        Some(format!("{name}: {change}"))
     });
     if old.0.program.listing != new.0.program.listing {
         let programs = [unstow(&old.0.program, blobs)?, unstow(&new.0.program, blobs)?];
@@ -81,8 +91,10 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--user", Some(format!("{}:{}", program.user.uid, program.user.gid))),
         ("--workdir", program.workdir.clone()),
     ];
-    let variables =
-        program.variables().into_iter().map(|(key, value)| (format!("--env {key}"), format!("{value:?}")));
+    let variables = program
+        .variables()
+        .into_iter()
+        .map(|(key, value)| (format!("{VARIABLE}{key}"), format!("{value:?}")));
     let sysctls =
         program.identity.sysctls.iter().map(|(key, value)| (format!("--sysctl {key}"), value.clone()));
     options

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
-use clap::error::ErrorKind;
+use clap::error::{ContextKind, ErrorKind};
 
 use crate::program::only_after_dashes;
+use crate::references::Reference;
 use crate::run::ServiceOptions;
 use crate::text_file::place;
 
@@ -17,6 +18,9 @@ pub struct Line {
     /// Those that the service has, or had before its last update: see [`files_id`].
     #[arg(long, value_name = "ID", conflicts_with_all = ["image", "copy"])]
     pub files: Option<String>,
+    /// A variable whose value the service has, or had before its last update.
+    #[arg(long, value_name = "KEY[=ID]")]
+    pub env_ref: Vec<Reference>,
     #[command(flatten)]
     pub service: ServiceOptions,
 }
@@ -81,8 +85,8 @@ fn parse_line(line: &str) -> Result<Option<Line>> {
 }
 
 pub fn parse_words(words: Vec<String>) -> Result<Line> {
-    Line::try_parse_from(words).map_err(|error| {
-        let message = error.to_string();
+    Line::try_parse_from(&words).map_err(|error| {
+        let message = without_values(&error, &words);
         let gist = message.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
         let advice = match error.kind() {
             ErrorKind::UnknownArgument => "quote a value that has spaces, and put the command after --",
@@ -90,6 +94,19 @@ pub fn parse_words(words: Vec<String>) -> Result<Line> {
         };
         anyhow!("{} ({advice})", gist.split_ascii_whitespace().collect::<Vec<_>>().join(" "))
     })
+}
+
+/// A `KEY=VALUE` that is astray may have a password. Only one that another option has taken is left whole.
+fn without_values(error: &clap::Error, words: &[String]) -> String {
+    let option = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+    let (message, is_of_another) =
+        (error.to_string(), option.starts_with("--") && !option.starts_with("--env"));
+    let pairs =
+        words.iter().filter(|_| !is_of_another).map(|word| word.strip_prefix("--env=").unwrap_or(word));
+    let mut pairs = Vec::from_iter(pairs.filter_map(|pair| Some((pair, pair.split_once('=')?.0))));
+    // One may be a part of another.
+    pairs.sort_by_key(|(pair, _)| std::cmp::Reverse(pair.len()));
+    pairs.into_iter().fold(message, |message, (pair, key)| message.replace(pair, &format!("{key}=...")))
 }
 
 #[cfg(test)]
@@ -133,6 +150,16 @@ mod tests {
                 Ok(vec![parse_words(words.into()).unwrap().service.program]),
                 "{line}"
             );
+        }
+    }
+
+    #[test]
+    fn a_refusal_does_not_repeat_the_value_of_a_stray_variable() {
+        for line in
+            ["a -e A=1 B=sesame -- true", "B=sesame", "a -e =sesame -- true", "a --env==sesame -- true"]
+        {
+            let error = programs(line).unwrap_err();
+            assert!(error.contains("=...") && !error.contains("sesame"), "{error}");
         }
     }
 

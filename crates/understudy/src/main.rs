@@ -41,6 +41,7 @@ mod program;
 mod publish;
 mod reclaim;
 mod recover;
+mod references;
 mod renew;
 mod restore;
 mod retention;

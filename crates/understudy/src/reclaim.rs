@@ -62,6 +62,13 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         }
         cluster.finish_reclaiming().await?;
         let after = cluster.fleet(Scope::All).await?;
+        let without_specs = cluster.services_without_specs().await?;
+        for service @ Service { name, .. } in without_specs.iter().filter_map(|id| after.services.get(id)) {
+            match cluster.reclaim_spec(&after, service).await {
+                Ok(()) => println!("the spec of {name} is reclaimed"),
+                Err(error) => failures.push(format!("{name}: {error:#}")),
+            }
+        }
         let has_tombstone =
             |id| matches!(fleet.disputes.get(&id), Some(records::Dispute::Removed(by)) if by.id == id);
         for (id, nodes) in fleet.ahead.iter().filter(|(id, _)| !after.ahead.contains_key(id)) {
@@ -91,7 +98,7 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
                 ));
             }
         }
-        if fleet.ahead.is_empty() && kept.is_empty() {
+        if fleet.ahead.is_empty() && kept.is_empty() && without_specs.is_empty() {
             println!("none of the {} nodes that have reported is ahead of etcd", fleet.reports.len());
         }
         if failures.is_empty() { Ok(()) } else { bail!(failures.join("\n")) }

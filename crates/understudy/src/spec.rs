@@ -13,13 +13,14 @@ use model::{Check, HealthOptions, MachineIdentity, Origins, ProgramSpec, Service
 use crate::fleet_file::{self, files_id};
 use crate::operator::with_cluster;
 use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
+use crate::references::ReferenceKeys;
 use crate::selector::Selector;
 use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options};
 
 /// Print a service's options, or those of all, as lines that `apply` reads
 #[derive(clap::Args)]
 #[command(after_help = "\
-Applying the output changes nothing. It has each program's environment, and so may have secrets.
+Applying the output changes nothing. Each variable's value is left out: `--env-ref` stands in its place, for this service in this cluster.
 If the image or the copies are no longer on this machine as the service got them, `--files ID` stands in their place.
 
 Example:
@@ -29,9 +30,12 @@ pub struct Arguments {
     name: Option<ServiceName>,
     #[command(flatten)]
     selector: Selector,
+    /// Print the variables' values, which may be secret, so that the lines can also start new services
+    #[arg(long)]
+    show_env: bool,
 }
 
-pub fn main(home: &Home, Arguments { name, selector }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { name, selector, show_env }: Arguments) -> Result<()> {
     let read = || {
         with_cluster(home, async |cluster| {
             let fleet = cluster.fleet(name.map_or(Scope::All, Scope::Service)).await?;
@@ -57,6 +61,7 @@ pub fn main(home: &Home, Arguments { name, selector }: Arguments) -> Result<()> 
             .zip(&rebuilt)
             .filter_map(|(it, new)| Some((*it, &specs[&it.spec], new.as_ref()?)));
         fetch_listings(cluster, &fleet, pairs, &blobs).await;
+        let keys = if show_env { None } else { Some(ReferenceKeys::of(cluster).await?) };
         for (service, mut new) in services.iter().zip(rebuilt) {
             let held = &specs[&service.spec];
             if let Some(new) = &mut new
@@ -66,7 +71,7 @@ pub fn main(home: &Home, Arguments { name, selector }: Arguments) -> Result<()> 
                 new.overrides.clone_from(&held.overrides);
                 keep_unchanged_options(held, new);
             }
-            let words = words(service, held, new.as_ref() == Some(held));
+            let words = words(service, held, new.as_ref() == Some(held), keys.as_ref());
             writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
         }
         Ok(())
@@ -86,11 +91,17 @@ fn rebuild(
     if spec.program.origins.image.as_ref().map(Path::new).filter(is_stream).is_some() {
         return None;
     }
-    fleet_file::parse_words(words(service, spec, true)).ok()?.service.to_spec(inputs, blobs).ok()
+    fleet_file::parse_words(words(service, spec, true, None)).ok()?.service.to_spec(inputs, blobs).ok()
 }
 
-/// What would follow `understudy run`. Each field is named, so that a new one can't be forgotten.
-fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<String> {
+/// What would follow `understudy run`. Each field is named, so that a new one can't be forgotten. With `keys`, it has
+/// references in the place of variables' values.
+fn words(
+    service: &Service,
+    spec: &ServiceSpec,
+    names_origins: bool,
+    keys: Option<&ReferenceKeys>,
+) -> Vec<String> {
     let ServiceSpec {
         program,
         epoch,
@@ -126,7 +137,7 @@ fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<Stri
     line.add("on-unhealthy", unusual(*on_unhealthy));
     line.add("release", &named_paths.release);
     line.add("keep", &named_paths.keep);
-    line.add_program(program, names_origins);
+    line.add_program(program, names_origins, keys.map(|keys| (keys, service.name)));
     line.0
 }
 
@@ -143,7 +154,12 @@ impl Line {
     }
 
     /// What the image asks for is left to it, so that the line can be given a newer one.
-    fn add_program(&mut self, program: &ProgramSpec, names_origins: bool) {
+    fn add_program(
+        &mut self,
+        program: &ProgramSpec,
+        names_origins: bool,
+        keys: Option<(&ReferenceKeys, ServiceName)>,
+    ) {
         let ProgramSpec {
             command,
             env,
@@ -184,7 +200,11 @@ impl Line {
         }
         self.add("user", user_option(program));
         self.add("workdir", workdir.as_ref().filter(|_| *workdir != image.workdir));
-        self.add("env", env.iter().filter(|pair| !image.env.contains(pair)));
+        let variables = env.iter().filter(|pair| !image.env.contains(pair));
+        match keys {
+            Some((keys, service)) => self.add("env-ref", variables.map(|pair| keys.refer_to(service, pair))),
+            None => self.add("env", variables),
+        }
         let arguments = command.strip_prefix(&image.entrypoint[..]).unwrap_or(command);
         if arguments != image.arguments {
             self.0.extend(["--".to_owned()].iter().chain(arguments).cloned());

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wire::{Authority, Credentials, Identity, Revoked, Role};
 
+use crate::keyring::{ISSUED_FILE, Keyring};
 use crate::size;
 
 pub const DEFAULT_SERVICE_NETWORK: Ipv4Net = Ipv4Net::new_assert(std::net::Ipv4Addr::new(10, 200, 0, 0), 16);
@@ -202,6 +203,7 @@ impl Home {
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
         create_private_folder(&into.0)?;
         authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
+        into.take_spec_key(holder, &authority, self.new_cluster_token().exists())?;
         let list = Revoked::in_folder(&into.credentials_folder())?;
         list.extend(revoked.holders().into_iter().map(|holder| (holder, None)));
         list.save()?;
@@ -213,8 +215,21 @@ impl Home {
     pub fn renew(&self, issued: &Home) -> Result<Credentials> {
         let machine = issued.0.join(MACHINE_FILE).exists().then(|| issued.machine()).transpose()?;
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
-        let renewed = self.authority()?.renew(&issued.credentials_folder(), &addresses);
-        renewed.with_context(|| format!("can't renew {}", issued.0.display()))
+        let authority = self.authority()?;
+        let renewed = authority.renew(&issued.credentials_folder(), &addresses);
+        let renewed = renewed.with_context(|| format!("can't renew {}", issued.0.display()))?;
+        issued.take_spec_key(renewed.identity(), &authority, false).map(|()| renewed)
+    }
+
+    /// Only control daemons read specs in etcd.
+    fn take_spec_key(&self, holder: Identity, authority: &Authority, is_shared: bool) -> Result<()> {
+        if holder.role() != Role::Control {
+            return Ok(());
+        }
+        let path = self.credentials_folder().join(ISSUED_FILE);
+        let mut ring = Keyring::load(&path).unwrap_or_default();
+        ring.merge(Keyring::issued_by(authority, is_shared));
+        ring.save(&path)
     }
 
     fn authority(&self) -> Result<Authority> {

@@ -29,6 +29,7 @@ pub mod health;
 pub mod home;
 pub mod https;
 pub mod kept_file;
+pub mod keyring;
 mod members;
 pub mod membership;
 pub mod metrics;

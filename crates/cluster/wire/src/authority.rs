@@ -48,6 +48,11 @@ impl Authority {
         Ok(authority)
     }
 
+    /// A secret that is the same each time, and that tells nothing of the authority's key.
+    pub fn derive_secret(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.issuer.key().serialized_der())
+    }
+
     /// Understudy itself checks only names. `addresses` are for software that checks those, such as etcd.
     pub fn issue(&self, holder: Identity, addresses: &[IpAddr]) -> Result<Credentials, CredentialsError> {
         self.issue_until(holder, addresses, SystemTime::now() + CREDENTIALS_LIFE)

@@ -21,6 +21,7 @@ mod replicas;
 mod resizing;
 mod resuming;
 mod revisions;
+mod specs;
 mod survey;
 mod trees;
 

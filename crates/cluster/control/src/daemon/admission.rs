@@ -42,7 +42,8 @@ fn place(
     changes.note_command(admission.command);
     let mut planner = Planner::new(fleet);
     let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
-    let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
+    // One that etcd has already is written too, since its key may be lost.
+    let mut specs = BTreeSet::new();
     let awaited = addresses::awaited(mirror, admission, api.service_network);
     let mut addresses = Addresses::new(mirror, admission, api);
     let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
 use crate::fleet::{CommandId, Fleet, Maintenance, Service, SpecDigest};
+use crate::keyring::Key;
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
@@ -35,19 +36,20 @@ fn is_whole_since_last_release() -> bool {
 pub struct Changes {
     pub plan: Plan,
     signer: Credentials,
+    sealing_key: Option<Key>,
     transactions: Vec<Vec<TxnOp>>,
     /// The fleet still shows them, and they need their specs no more.
     removed: BTreeSet<ServiceId>,
 }
 
 impl Changes {
-    pub fn new(plan: Plan, signer: Credentials) -> Self {
-        Self { plan, signer, transactions: Vec::new(), removed: BTreeSet::new() }
+    pub fn new(plan: Plan, signer: Credentials, sealing_key: Option<Key>) -> Self {
+        Self { plan, signer, sealing_key, transactions: Vec::new(), removed: BTreeSet::new() }
     }
 
     pub fn put_spec(&mut self, digest: &SpecDigest, spec: &ServiceSpec) -> Result<()> {
         // It may be all that a transaction can hold.
-        self.transactions.push(vec![store::put_spec(digest, spec)?]);
+        self.transactions.push(vec![store::put_spec(digest, spec, self.sealing_key.as_ref())?]);
         Ok(())
     }
 

@@ -35,10 +35,9 @@ async fn own_spec(
     Json((id, digest)): Json<(ServiceId, SpecDigest)>,
 ) -> Result<Json<ServiceSpec>, Failure> {
     let refusal = || Failure::refused(format!("no service with that spec is placed on {member}"));
-    let (session, key) =
-        (&api.view_as_it_is()?.session, keys::assignment(member.node().ok_or_else(refusal)?, id));
-    session.get::<Service>(&key).await?.filter(|service| service.spec == digest).ok_or_else(refusal)?;
-    session.spec(&digest).await?.map(Json).ok_or_else(refusal)
+    let (view, key) = (api.view_as_it_is()?, keys::assignment(member.node().ok_or_else(refusal)?, id));
+    view.session.get::<Service>(&key).await?.filter(|service| service.spec == digest).ok_or_else(refusal)?;
+    view.spec(&digest).await?.map(Json).ok_or_else(refusal)
 }
 
 /// Whether a service has all its copies on other nodes than the one that asks, or has been removed from all.

@@ -1,6 +1,6 @@
 //! `understudy control`: the API, which every daemon serves, and the controller, which one runs.
 //!
-//! A daemon keeps nothing on disk. It holds a copy of the fleet, fed by one watch, for as long as it is
+//! A daemon keeps on disk only the revoked names and its [keyring](crate::keyring). It holds a copy of the fleet, fed by one watch, for as long as it is
 //! in touch with etcd.
 
 mod activity;
@@ -17,6 +17,7 @@ mod founding;
 mod history;
 mod holders;
 mod joining;
+mod key_sharing;
 mod lookout;
 mod machines;
 mod mirror;
@@ -27,6 +28,7 @@ mod probations;
 mod probes;
 mod reclaiming;
 mod recovery;
+mod resealing;
 mod revisions;
 mod upkeep;
 mod view;
@@ -34,12 +36,13 @@ mod view;
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 use wire::Credentials;
 
-use crate::home::{ClusterConfig, second_port};
+use crate::home::{ClusterConfig, Home, second_port};
 use crate::placement::Timeouts;
 use crate::store::{self, Store, keys};
 use crate::versions::Versions;
@@ -47,9 +50,11 @@ use crate::{https, membership};
 use api::Api;
 use archive::Archive;
 use history::History;
+use key_sharing::SharedKeys;
 use view::View;
 
 pub async fn run(
+    (home, data): (&Home, PathBuf),
     cluster: ClusterConfig,
     credentials: Credentials,
     listen: SocketAddr,
@@ -75,8 +80,11 @@ pub async fn run(
     routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
     routes.for_viewers = routes.for_viewers.merge(operators::for_viewers(api.clone()));
     routes.for_members = Some(holders::for_members(api.clone(), credentials.clone()));
+    let shared_keys = &SharedKeys::load(home.credentials_folder(), data);
+    routes.for_operators = routes.for_operators.merge(key_sharing::for_operators(shared_keys.clone()));
+    routes.for_control_daemons = key_sharing::for_control_daemons(shared_keys.clone());
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
-    let (store, cluster) = (Store::new(&cluster.etcd, credentials), &cluster);
+    let (store, cluster) = (&Store::new(&cluster.etcd, credentials), &cluster);
     let (last_lease, last_mirror) = (&Cell::new(None), &RefCell::new(None));
     let follow = store.while_connected(|session| async move {
         // What took this daemon's lease may have taken the nodes' too, and a new view would show them all as down.
@@ -88,7 +96,8 @@ pub async fn run(
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
         let archive = Archive::open(&session, history).await?;
         let earlier = last_mirror.borrow().clone();
-        let (view, feed) = View::load(session.clone(), credentials.clone(), earlier).await?;
+        let (view, feed) =
+            View::load(session.clone(), credentials.clone(), shared_keys.clone(), earlier).await?;
         last_mirror.replace(Some(view.mirror.clone()));
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
@@ -96,13 +105,15 @@ pub async fn run(
             Err(error) = membership::follow_revocations(&session, cluster, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
             outcome = archive.keep(&view) => outcome,
+            never = resealing::run(&view, store, &cluster.etcd) => Ok(never),
             outcome = controller::stand(&view, name.name(), timeouts) => outcome,
         }
     });
     tokio::select! {
         outcome = follow => outcome,
         never = probes::run(cluster, credentials, &api, history) => Ok(never),
-        never = upkeep::run(&store, &cluster.etcd, &api) => Ok(never),
+        never = shared_keys.share(&cluster.control, credentials) => Ok(never),
+        never = upkeep::run(store, &cluster.etcd, &api) => Ok(never),
         never = https::serve_openly(door, joining::for_strangers(api.clone())) => Ok(never),
         never = https::serve(listener, credentials, routes) => Ok(never),
     }

@@ -32,6 +32,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/removed", post(backups::removed_among))
         .route("/v1/reclaimed", post(reclaiming::reclaim))
         .route("/v1/reclaimed/all", post(reclaiming::finish))
+        .route("/v1/reclaimed/specs", get(reclaiming::without_specs).post(reclaiming::take_spec))
         .route("/v1/specs", post(revisions::spec))
         .route("/v1/drains", post(machines::drain).delete(machines::undrain))
         .route("/v1/networks", post(networks::add).delete(networks::remove))

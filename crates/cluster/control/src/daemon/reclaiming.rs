@@ -1,11 +1,11 @@
 //! Bringing etcd up to the records that machines hold, and settling conflicts between records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::State;
 use records::{Claim, Dispute, RecordState, Support};
-use wire::ServiceId;
+use wire::{ServiceId, ServiceSpec};
 
 use super::addresses::any_address;
 use super::api::Api;
@@ -16,6 +16,7 @@ use crate::agent::Founding;
 use crate::api::Reclaimed;
 use crate::fleet::{Fleet, Placement, Service, SpecDigest};
 use crate::https::Failure;
+use crate::store::keys;
 use crate::time::Time;
 
 pub async fn reclaim(State(api): State<Api>, Json(reclaimed): Json<Reclaimed>) -> Result<Json<()>, Failure> {
@@ -42,6 +43,29 @@ pub async fn finish(State(api): State<Api>) -> Result<Json<()>, Failure> {
         Ok(())
     });
     finished.await.map(Json)
+}
+
+/// The services whose present specs this daemon can't open, as when a generated key is lost with all control daemons.
+pub async fn without_specs(State(api): State<Api>) -> Result<Json<BTreeSet<ServiceId>>, Failure> {
+    let view = api.view().await?;
+    let (specs, ring) = (view.session.watch(keys::SPECS).await?.next().await?, view.keys.ring());
+    let closed =
+        specs.iter().filter(|it| it.bytes().is_some_and(|value| ring.open(it.key(), value).is_err()));
+    let closed = BTreeSet::from_iter(closed.filter_map(|it| it.name(keys::SPECS).map(SpecDigest)));
+    let services = &view.mirror.borrow().fleet.services;
+    Ok(Json(services.values().filter(|it| closed.contains(&it.spec)).map(|it| it.id).collect()))
+}
+
+/// Stores a spec anew, if any service has its digest.
+pub async fn take_spec(State(api): State<Api>, Json(spec): Json<ServiceSpec>) -> Result<Json<()>, Failure> {
+    let (view, digest) = (api.view().await?, SpecDigest::of(&spec));
+    let taken = view.change(None, |mirror, changes| {
+        if mirror.fleet.services.values().any(|it| it.spec == digest) {
+            changes.put_spec(&digest, &spec).map_err(Failure::refused)?;
+        }
+        Ok(())
+    });
+    taken.await.map(Json)
 }
 
 fn has_gateway(support: &Support) -> bool {

@@ -24,7 +24,7 @@ pub async fn spec(
     State(api): State<Api>,
     Json(digest): Json<SpecDigest>,
 ) -> Result<Json<ServiceSpec>, Failure> {
-    let spec = api.view().await?.session.spec(&digest).await?;
+    let spec = api.view().await?.spec(&digest).await?;
     spec.map(Json).ok_or(Failure::refused("the service has just changed: try again"))
 }
 
@@ -37,7 +37,7 @@ pub async fn revise(
     let (id, view): (ServiceId, _) = (id.parse().map_err(Failure::refused)?, api.view().await?);
     let digest = view.mirror.borrow().fleet.services.get(&id).map(|service| service.spec.clone());
     let current = match &digest {
-        Some(digest) => view.session.spec(digest).await?,
+        Some(digest) => view.spec(digest).await?,
         None => None,
     };
     let revised = view.change(None, |mirror, changes| match mirror.fleet.services.get(&id) {

@@ -8,11 +8,14 @@ use anyhow::{Context, Result};
 use etcd_client::Compare;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use wire::Credentials;
+use wire::{Credentials, ServiceSpec};
 
 use super::changes::Changes;
+use super::key_sharing::SharedKeys;
 use super::mirror::Mirror;
+use crate::fleet::SpecDigest;
 use crate::https::Failure;
+use crate::keyring::UnknownKey;
 use crate::reporting::{self};
 use crate::store::{self, Change, Revision, Session, keys};
 
@@ -25,6 +28,7 @@ pub struct View {
     pub session: Session,
     pub mirror: watch::Receiver<Mirror>,
     pub credentials: Credentials,
+    pub keys: Arc<SharedKeys>,
     /// Saves this daemon's own decisions from losing to each other.
     deciding: Mutex<()>,
     loaded: Instant,
@@ -35,6 +39,7 @@ impl View {
     pub async fn load(
         session: Session,
         credentials: Credentials,
+        keys: Arc<SharedKeys>,
         earlier: Option<watch::Receiver<Mirror>>,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<Infallible>>)> {
         let mut changes = session.watch(keys::FLEET).await?;
@@ -71,7 +76,16 @@ impl View {
                 outcome?;
             }
         };
-        Ok((Arc::new(Self { session, mirror, credentials, deciding: Mutex::new(()), loaded }), feed))
+        Ok((Arc::new(Self { session, mirror, credentials, keys, deciding: Mutex::new(()), loaded }), feed))
+    }
+
+    pub async fn spec(&self, digest: &SpecDigest) -> Result<Option<ServiceSpec>, Failure> {
+        // A daemon that has been silent may yet bring the key.
+        let has_all_keys = self.keys.has_all();
+        self.session.spec(digest, &self.keys.ring()).await.map_err(|error| match error.is::<UnknownKey>() {
+            true if has_all_keys => Failure::refused(error),
+            _ => error.into(),
+        })
     }
 
     /// Waits until the reports would show it if etcd were behind the fleet.
@@ -107,7 +121,8 @@ impl View {
             let began = Instant::now();
             let (changes, seen, outcome) = tokio::task::block_in_place(|| {
                 let mirror = self.mirror.borrow();
-                let mut changes = Changes::new(mirror.plan, self.credentials.clone());
+                let mut changes =
+                    Changes::new(mirror.plan, self.credentials.clone(), self.keys.sealing_key(&mirror.fleet));
                 decide(&mirror, &mut changes).map(|outcome| (changes, mirror.plan_revision, outcome))
             })?;
             if began.elapsed() > SLOW_DECISION {

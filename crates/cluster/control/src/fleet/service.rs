@@ -258,4 +258,33 @@ impl SpecDigest {
     pub fn of(spec: &ServiceSpec) -> Self {
         Self(blake3::hash(&serde_json::to_vec(spec).expect("a spec is plain data")).to_string())
     }
+
+    /// The spec with this digest, from the one that a node holds, unless that node is behind or lies. It has the CPU
+    /// features that were granted, and not those that were asked for.
+    pub fn matching(&self, mut held: ServiceSpec, asked_cpu: &Option<Vec<String>>) -> Option<ServiceSpec> {
+        // An update may have left them out.
+        let is_named = [asked_cpu.clone(), None].into_iter().any(|features| {
+            held.program.cpu_features = features;
+            Self::of(&held) == *self
+        });
+        is_named.then_some(held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_believed_only_if_its_spec_has_the_digest() {
+        for features in [None, Some(["sse2", "on_no_node", "avx"].map(String::from).to_vec())] {
+            let mut asked = ServiceSpec::default();
+            asked.program.cpu_features.clone_from(&features);
+            let (digest, mut held) = (SpecDigest::of(&asked), asked.clone());
+            held.program.cpu_features = Some(vec!["avx".into(), "sse2".into()]);
+            assert_eq!(digest.matching(held.clone(), &features), Some(asked));
+            held.program.env.push("LD_PRELOAD=/evil".into());
+            assert_eq!(digest.matching(held, &features), None);
+        }
+    }
 }

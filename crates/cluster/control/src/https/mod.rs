@@ -127,13 +127,16 @@ pub struct Routes {
     pub for_viewers: Router,
     /// For viewers, monitors and control daemons too. They only count things.
     pub for_onlookers: Router,
+    /// For control daemons alone.
+    pub for_control_daemons: Router,
     /// For nodes and gateways alone.
     pub for_members: Option<Router>,
 }
 
 /// A handler can take its caller's [`Identity`] as an [`Extension`].
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
-    let Routes { for_operators, for_viewers, for_onlookers, for_members } = routes;
+    let Routes { for_operators, for_viewers, for_onlookers, for_control_daemons, for_members } = routes;
+    let for_control_daemons = for_control_daemons.merge(for_onlookers.clone());
     let for_viewers = for_viewers.merge(for_onlookers.clone());
     let all = for_operators.merge(for_viewers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
     let refuse = async || (StatusCode::FORBIDDEN, "a viewer may not do that: ask an admin");
@@ -142,6 +145,7 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
         let acceptor = TlsAcceptor::from(credentials.server_config());
         let (all, for_viewers, for_onlookers) = (all.clone(), for_viewers.clone(), for_onlookers.clone());
         let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
+        let for_control_daemons = for_control_daemons.clone();
         async move {
             let from = stream.peer_addr();
             let (peer, stream) = identify(&acceptor, stream).await?;
@@ -151,7 +155,8 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
                     all.layer(middleware::from_fn(move |request, next| audit::log(peer, from, request, next)))
                 }
                 (Role::Viewer, _) => for_viewers,
-                (Role::Monitor | Role::Control, _) => for_onlookers,
+                (Role::Monitor, _) => for_onlookers,
+                (Role::Control, _) => for_control_daemons,
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),
             };

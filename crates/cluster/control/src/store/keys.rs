@@ -68,7 +68,10 @@ pub const INVITATIONS: Folder = Folder("understudy/invitations/");
 /// Those of the control daemon that connected last.
 pub const VERSIONS: &str = "understudy/versions";
 pub const ASSIGNMENTS: &str = "understudy/assignments/";
+/// By digest, and [sealed](crate::keyring).
 pub const SPECS: &str = "understudy/specs/";
+/// It is there while some member may still have a revision of a spec from before that was sealed.
+pub const PURGE_DUE: &str = "understudy/purge-due";
 
 /// Keys that differ only in a name at the end.
 pub struct Folder(pub &'static str);

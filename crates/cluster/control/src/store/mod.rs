@@ -22,6 +22,7 @@ use wire::{Credentials, Role, ServiceSpec};
 
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
+use crate::keyring::{Key, Keyring};
 use values::{compress, decode, encode};
 pub use watch::{Change, Watch};
 
@@ -150,10 +151,10 @@ impl Session {
         Ok(self.entry(key).await?.map_or(0, |entry| entry.mod_revision()))
     }
 
-    pub async fn spec(&self, digest: &SpecDigest) -> Result<Option<ServiceSpec>> {
+    pub async fn spec(&self, digest: &SpecDigest, ring: &Keyring) -> Result<Option<ServiceSpec>> {
         let key = keys::spec(digest);
         let Some(entry) = self.entry(&key).await? else { return Ok(None) };
-        decode(&key, &lz4_flex::decompress_size_prepended(entry.value())?).map(Some)
+        decode(&key, &lz4_flex::decompress_size_prepended(&ring.open(&key, entry.value())?)?).map(Some)
     }
 
     /// Makes all of `writes` if all of `guards` hold, and says at which revision.
@@ -230,10 +231,14 @@ pub fn put_each(keys: impl Iterator<Item = String>, value: &impl Serialize) -> V
     keys.map(|key| TxnOp::put(key, value.clone(), None)).collect()
 }
 
-pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec) -> Result<TxnOp> {
-    let packed = lz4_flex::compress_prepend_size(&encode(spec));
+/// All of it is sealed, since a command may have a password as well as an environment may.
+pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec, sealing_key: Option<&Key>) -> Result<TxnOp> {
+    let (name, mut packed) = (keys::spec(digest), lz4_flex::compress_prepend_size(&encode(spec)));
+    if let Some(key) = sealing_key {
+        packed = key.seal(&name, packed);
+    }
     ensure!(packed.len() < LARGEST_VALUE, "the command and its environment are too long");
-    Ok(TxnOp::put(keys::spec(digest), packed, None))
+    Ok(TxnOp::put(name, packed, None))
 }
 
 pub fn delete(key: &str) -> TxnOp {

@@ -71,6 +71,11 @@ impl Change {
         (!self.deleted).then(|| decode(self.key(), self.entry.value())).transpose()
     }
 
+    /// The same, as etcd has it.
+    pub fn bytes(&self) -> Option<&[u8]> {
+        (!self.deleted).then(|| self.entry.value())
+    }
+
     /// The rest of the key, if it starts with `prefix`.
     pub fn name<K: FromStr>(&self, prefix: &str) -> Option<K> {
         self.key().strip_prefix(prefix)?.parse().ok()

@@ -60,7 +60,13 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
-    Routes { for_operators, for_viewers, for_onlookers, for_members: None }
+    Routes {
+        for_operators,
+        for_viewers,
+        for_onlookers,
+        for_control_daemons: Router::new(),
+        for_members: None,
+    }
 }
 
 impl Agent {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::http::Method;
-use control::fleet::{Service, SpecDigest};
+use control::fleet::Service;
 use control::https::Connection;
 use futures::FutureExt;
 use futures::future::select_ok;
@@ -48,38 +48,5 @@ async fn ask_daemon(agent: &Agent, service: &Service, address: SocketAddr) -> Re
 async fn ask_peer(agent: &Agent, service: &Service, peer: NodeAddress) -> Result<ServiceSpec> {
     let id = service.id;
     let spec = agent.ask(move |node| node.fetch_spec(id, peer)).await?;
-    matching(spec, &service.spec, &service.asked_cpu)
-        .with_context(|| format!("{} has another spec", peer.node))
-}
-
-/// A peer may be behind, or lie. It also has the CPU features that were granted, and not those that were asked for.
-fn matching(
-    mut held: ServiceSpec,
-    digest: &SpecDigest,
-    asked_cpu: &Option<Vec<String>>,
-) -> Option<ServiceSpec> {
-    // An update may have left them out.
-    let is_named = [asked_cpu.clone(), None].into_iter().any(|features| {
-        held.program.cpu_features = features;
-        SpecDigest::of(&held) == *digest
-    });
-    is_named.then_some(held)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_peer_is_believed_only_if_its_spec_has_the_digest() {
-        for features in [None, Some(["sse2", "on_no_node", "avx"].map(String::from).to_vec())] {
-            let mut asked = ServiceSpec::default();
-            asked.program.cpu_features.clone_from(&features);
-            let (digest, mut held) = (SpecDigest::of(&asked), asked.clone());
-            held.program.cpu_features = Some(vec!["avx".into(), "sse2".into()]);
-            assert_eq!(matching(held.clone(), &digest, &features), Some(asked));
-            held.program.env.push("LD_PRELOAD=/evil".into());
-            assert_eq!(matching(held, &digest, &features), None);
-        }
-    }
+    service.spec.matching(spec, &service.asked_cpu).with_context(|| format!("{} has another spec", peer.node))
 }

@@ -86,7 +86,7 @@ fn apply_ends_a_program_only_if_it_is_allowed_to_and_shows_why_it_would() {
 new would start
 1 to start, 1 to update (1 with a restart), 0 unchanged
 "#;
-    assert_eq!(cluster.ok("apply -f fleet --dry-run --allow-restart"), expected);
+    assert_eq!(cluster.ok("apply -f fleet --dry-run --allow-restart --show-env"), expected);
     assert_eq!((ask(&cluster, "get key").as_str(), cluster.services().len()), ("remembered", 1));
     assert_eq!(
         cluster.ok("apply -f fleet --allow-restart --healthy-for 0"),

@@ -138,7 +138,8 @@ fn a_viewer_changes_nothing_and_reads_no_programs_data() {
             (Machine::Control(1), 7420, Role::Control),
             "/v1/fleet /v1/networks /page/overview",
             "POST /v1/specs, POST /v1/own-spec, POST /v1/services, DELETE /v1/services/1, PATCH /v1/services/1, \
-             POST /v1/drains, POST /v1/networks, POST /v1/recoveries, POST /v1/invitations, POST /v1/revocations",
+             POST /v1/drains, POST /v1/networks, POST /v1/recoveries, POST /v1/invitations, POST /v1/revocations, \
+             POST /v1/spec-keys, GET /v1/reference-keys, GET /v1/reclaimed/specs",
         ),
     ];
     for ((machine, port, role), allowed, forbidden) in doors {

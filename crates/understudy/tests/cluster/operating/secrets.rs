@@ -1,0 +1,167 @@
+//! The values of a service's environment: who shows them, and how etcd keeps them.
+
+use std::fs;
+use std::process::Command;
+
+use control::health::State;
+use control::keyring::{ISSUED_FILE, SAVED_FILE};
+use lab::dev::{Layout, Machine};
+
+use super::releases::Release;
+use super::stop;
+use crate::harness::{TestCluster, Turn, UNDERSTUDY, await_value};
+use crate::lost_etcd;
+
+/// No four letters of it recur, so compression leaves it as it is.
+const SECRET: &str = "Zq7vXk2Jw9";
+const CONTROL_DAEMONS: [Machine; 3] = [Machine::Control(1), Machine::Control(2), Machine::Control(3)];
+
+/// The files under `path`, on each etcd member's disk, that have the secret.
+fn in_etcd(cluster: &TestCluster, path: &str) -> String {
+    let paths = (1..=3).map(|member| cluster.lab.disk(Machine::Etcd(member)).join(path));
+    let found = Command::new("grep").args(["-rlF", SECRET]).args(paths).output().unwrap();
+    String::from_utf8(found.stdout).unwrap()
+}
+
+fn password(cluster: &TestCluster) -> String {
+    cluster.ok("exec app -- printenv PASSWORD").trim_end().to_owned()
+}
+
+fn write(cluster: &TestCluster, file: &str, text: &str) {
+    fs::write(cluster.scratch(file), text).unwrap();
+}
+
+/// For a command that comes while the control plane may be finding its feet.
+fn eventually(cluster: &TestCluster, command: &str) -> String {
+    let output = await_value(|| cluster.command(command).output().unwrap(), |it| it.status.success());
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn values_are_shown_only_if_asked_for_and_a_reference_stands_for_each() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let apply = "apply -f fleet --allow-restart --healthy-for 0";
+    write(&cluster, "fleet", &format!("app -e PASSWORD={SECRET}-1 -e GONE={SECRET} -- sleep 600"));
+    cluster.ok(apply);
+    let first = cluster.ok("spec");
+    write(&cluster, "fleet", &format!("app -e PASSWORD={SECRET}-2 -e NEW={SECRET} -- sleep 600"));
+    let changes = cluster.ok("apply -f fleet --dry-run");
+    assert!(
+        changes.contains("  --env GONE: removed\n  --env NEW: added\n  --env PASSWORD: changed\n"),
+        "{changes}"
+    );
+    let mut shown = vec![first.clone(), changes, cluster.ok(apply)];
+    shown.extend(["spec", "status", "status app", "status app --json", "events"].map(|it| cluster.ok(it)));
+    shown.extend(
+        cluster.lab.layout().machines().iter().flat_map(|it| fs::read_to_string(cluster.lab.log(*it))),
+    );
+    shown.iter().for_each(|text| assert!(!text.contains(SECRET), "{text}"));
+    assert!(cluster.ok("spec --show-env").contains(&format!("--env PASSWORD={SECRET}-2")));
+    assert_eq!(in_etcd(&cluster, ""), "");
+
+    // A reference is good for one value of one service.
+    let second = cluster.ok("spec");
+    let id = second.split_once("PASSWORD=").unwrap().1.split(' ').next().unwrap();
+    for wrong in [
+        second.replace(id, "0123456789abcdef"),
+        second.replace("NEW=", "OTHER="),
+        second.replace("app", "twin"),
+    ] {
+        write(&cluster, "fleet", &wrong);
+        cluster.refused(apply, "--env-ref");
+    }
+    write(&cluster, "fleet", &second);
+    assert_eq!(cluster.ok(apply), "0 started, 1 unchanged\n");
+    write(&cluster, "fleet", &first);
+    cluster.ok(apply);
+    assert_eq!(password(&cluster), format!("{SECRET}-1"));
+    write(&cluster, "fleet", &second.replace(" -- ", &format!(" -e PASSWORD={id} -- ")));
+    cluster.ok(apply);
+    assert_eq!(password(&cluster), id);
+    write(&cluster, "fleet", &cluster.ok("spec"));
+
+    // The control plane is set up anew, from the authority and a copy of etcd.
+    lost_etcd::back_up(&cluster);
+    cluster.ok("dev fault kill control");
+    for folder in CONTROL_DAEMONS.map(|it| cluster.lab.folder(it)) {
+        [ISSUED_FILE, SAVED_FILE]
+            .iter()
+            .for_each(|it| fs::remove_file(folder.join("credentials").join(it)).unwrap());
+        cluster.ok(&format!("renew {}", folder.display()));
+    }
+    cluster.ok("dev fault wipe control");
+    lost_etcd::restore(&cluster);
+    assert_eq!(eventually(&cluster, "apply -f fleet"), "0 started, 1 unchanged\n");
+    cluster.await_state("app", State::Protected);
+    write(&cluster, "fleet", &first);
+    cluster.ok(apply);
+    assert_eq!(password(&cluster), format!("{SECRET}-1"));
+
+    lost_etcd::wipe_and_reclaim(&cluster);
+    assert_eq!(cluster.ok("spec"), first);
+    assert_eq!(in_etcd(&cluster, ""), "");
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn the_specs_of_0_3_are_sealed_once_no_daemon_can_go_back_and_outlast_the_loss_of_their_key() {
+    const DATABASE: &str = "member/snap/db";
+    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+    cluster.ok(&format!("run app -e PASSWORD={SECRET}-1 -- sleep 600"));
+    cluster.ok(&format!("update app -e PASSWORD={SECRET}-2"));
+    cluster.ok("backup app --to vault");
+    await_value(|| in_etcd(&cluster, DATABASE), |files| files.lines().count() == 3);
+    let restart = |cluster: &TestCluster, daemon: Machine| {
+        stop(cluster, daemon);
+        cluster.ok(&format!("dev fault restart {daemon}"));
+    };
+    let print_and_apply = |cluster: &TestCluster| {
+        let printed = eventually(cluster, "spec");
+        assert!(!printed.contains(SECRET), "{printed}");
+        write(cluster, "fleet", &printed);
+        assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 unchanged\n");
+        printed
+    };
+
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    for daemon in CONTROL_DAEMONS {
+        print_and_apply(&cluster);
+        restart(&cluster, daemon);
+    }
+    await_value(|| eventually(&cluster, "spec"), |printed| printed.contains("PASSWORD="));
+    // While a node is of 0.3, the control daemons may go back too.
+    cluster.await_state("app", State::Protected);
+    write(&cluster, "fleet", &format!("app -e PASSWORD={SECRET}-3 -- sleep 600"));
+    cluster.ok("apply -f fleet --allow-restart --healthy-for 0");
+    cluster.lab.install(&Release::V0_3.build()).unwrap();
+    CONTROL_DAEMONS.into_iter().for_each(|daemon| restart(&cluster, daemon));
+    assert!(eventually(&cluster, "spec").contains(&format!("{SECRET}-3")));
+    lost_etcd::back_up(&cluster);
+
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    for daemon in CONTROL_DAEMONS.into_iter().chain((1..=3).map(Machine::Node)) {
+        restart(&cluster, daemon);
+    }
+    await_value(|| in_etcd(&cluster, DATABASE), String::is_empty);
+    let printed = print_and_apply(&cluster);
+    lost_etcd::restore(&cluster);
+    await_value(|| in_etcd(&cluster, DATABASE), String::is_empty);
+    cluster.ok("dev fault wipe control");
+    eventually(&cluster, "reclaim");
+    assert_eq!(print_and_apply(&cluster), printed);
+
+    cluster.ok("dev fault kill control");
+    for folder in CONTROL_DAEMONS.map(|it| cluster.lab.folder(it)) {
+        fs::remove_file(folder.join("credentials").join(SAVED_FILE)).unwrap();
+    }
+    cluster.ok("dev fault wipe control");
+    cluster.refused("spec", "`understudy reclaim`");
+    assert!(eventually(&cluster, "reclaim").contains("the spec of app is reclaimed"));
+    assert!(cluster.ok("spec --show-env").contains(&format!("{SECRET}-3")));
+
+    // Its backup names no cluster, but the service is this one's.
+    cluster.await_state("app", State::Protected);
+    cluster.ok("restore app --from vault --accept-loss");
+    assert_eq!(password(&cluster), format!("{SECRET}-2"));
+    assert_eq!(in_etcd(&cluster, DATABASE), "");
+}
