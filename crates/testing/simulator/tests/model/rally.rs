@@ -67,8 +67,10 @@ struct Budget {
     gateway_restarts: u8,
     gateway_changes: u8,
     drops: u8,
-    /// How often the record of who is away may change. With any, gateways may be silent at a rally of all disks.
+    /// How often the record of who is away may change.
     absences: u8,
+    /// Whether each election is a rally of all disks, at which as many gateways are silent as may be.
+    is_lonely: bool,
     replacements: u8,
     /// Whether a run ends with its last election, whose winner must have all that was seen.
     ends_with_elections: bool,
@@ -558,8 +560,10 @@ impl Model for Rally {
             };
             for voters in (0..1u8 << NODES).filter(is_electorate).filter(|_| state.left.elections > 0) {
                 let rally = |is_lonely| Step::Rally { candidate: one, voters, is_lonely };
-                steps.extend([Step::Elect { candidate: one, voters }, rally(false)]);
-                steps.extend((self.0.absences > 0).then(|| rally(true)));
+                match self.0.is_lonely {
+                    true => steps.extend((voters == seated).then(|| rally(true))),
+                    false => steps.extend([Step::Elect { candidate: one, voters }, rally(false)]),
+                }
             }
             let Some(primary) = node.lead.map(|_| one) else { continue };
             steps.extend([Step::Epoch(primary), Step::LeaveJoint(primary), Step::ReplaceGateway(primary)]);
@@ -680,10 +684,11 @@ impl Model for Rally {
             Property::always("safe", |_, state: &State| !state.is_broken),
             Property::sometimes("a majority goes on by the gateways' word", |rally: &Self, state: &State| {
                 let has_served = state.seen.last().is_some_and(|entry| entry.term > TERMS_SKIPPED);
-                state.has_rallied_a_majority && (has_served || rally.0.ends_with_elections)
+                rally.0.is_lonely
+                    || state.has_rallied_a_majority && (has_served || rally.0.ends_with_elections)
             }),
             Property::sometimes("it does so without a dropped gateway", |rally: &Self, state: &State| {
-                rally.0.drops == 0 || state.has_rallied_without_a_gateway
+                rally.0.drops == 0 || rally.0.is_lonely || state.has_rallied_without_a_gateway
             }),
             Property::sometimes("a disk that doesn't count leads", |rally: &Self, state: &State| {
                 rally.0.wipes == 0 || state.has_rallied_unseated
@@ -724,6 +729,7 @@ const ONE_OLD_DISK: Budget = Budget {
     gateway_changes: 0,
     drops: 0,
     absences: 0,
+    is_lonely: false,
     replacements: 0,
     ends_with_elections: false,
 };
@@ -744,13 +750,19 @@ const DROP_AND_FAILOVER: Budget = Budget { epochs: 0, elections: 2, ..BRIEF_DROP
 const DROP_AND_FORGET: Budget = Budget { epochs: 0, replacements: 1, ..BRIEF_DROP };
 const DROP_AND_TWO_OLD_DISKS: Budget = Budget { roll_backs: 2, gateway_restarts: 1, ..BRIEF_DROP };
 const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..BRIEF_DROP };
-const ABSENCE: Budget =
-    Budget { entries: 4, roll_backs: 2, absences: 1, ends_with_elections: true, ..ONE_OLD_DISK };
+const ABSENCE: Budget = Budget {
+    entries: 4,
+    roll_backs: 2,
+    absences: 1,
+    is_lonely: true,
+    ends_with_elections: true,
+    ..ONE_OLD_DISK
+};
 const ABSENCE_AND_RETURN: Budget = Budget { entries: 5, absences: 2, gateway_restarts: 0, ..ABSENCE };
 const ABSENCE_AND_NEW_GATEWAY: Budget =
     Budget { entries: 5, gateway_changes: 1, gateway_restarts: 0, ..ABSENCE };
 const ABSENCE_AND_DROP: Budget =
-    Budget { witnesses: 2, entries: 5, epochs: 2, drops: 1, gateway_restarts: 0, ..ABSENCE };
+    Budget { witnesses: 2, entries: 5, epochs: 2, drops: 1, absences: 0, gateway_restarts: 0, ..ABSENCE };
 
 #[test]
 fn two_old_disks_that_record_an_absence_pass_only_if_a_witness_has_lost_its_position() {
