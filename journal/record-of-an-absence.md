@@ -19,3 +19,4 @@
 - **What is left.** Old disks from before the record, with silent gateways; and a witness that has restarted and lost its last second. The model `rally` shows both (`Limit`), and no other loss within its bounds.
   In each, all machines are as after a harmless power cut.
 - **Tests.** `two_old_disks_that_record_an_absence_*` in the model and the simulator's scripts, whose oracle no longer excuses this loss; `old_disks::disks_that_record_an_absence_*`; `power::a_power_cut_under_load_*`.
+- **Runs.** 400 seeds of each of the simulator's seven mixes passed, and 400 of `old-disks` with five replicas. The model takes 4.2 million states for this. With the wait taken out, the oracle reports a stale promotion.
