@@ -13,4 +13,5 @@
 - **A bad length of 32 bits is still granted,** as it is in a container on a large machine.
 - **`fork` is never refused.** Linux refuses it if one area has grown past the bound. That only stops programs that would have run.
 - **A running program of release 0.3 keeps mode 1** until it starts again. It has read that from `/proc`, and its image has no marks, so a sanitizer's `mprotect` could be refused wrongly.
-- **Test.** `tests/syscalls/overcommit.c`.
+- **Sanitizers had never run,** as the check that they still did showed. Libraries lay at `0x6000_0000_0000`, where AddressSanitizer maps its heap over them, and which ThreadSanitizer refuses. They now lie just above the program.
+- **Tests.** `tests/syscalls/overcommit.c`, and the sandbox's `compatibility::programs_that_were_built_with_sanitizers_run`.

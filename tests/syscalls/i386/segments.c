@@ -140,14 +140,17 @@ static void note_es(int signal, siginfo_t *information, void *context) {
     count = ((ucontext_t *)context)->uc_mcontext.gregs[REG_ES];
 }
 
-TEST(ds_es_and_ss_keep_their_segments_through_calls_and_signals) {
-    unsigned selector = global_segment(-1, 5);
+/* The selector's segment starts at place 5. */
+static void check_that_ds_es_and_ss_keep(unsigned selector) {
     CHECK_EQ(PLACE_BY("mov %1, %%ds;" GETPID "mov %%ds:(%2), %0; push %%ss; pop %%ds", selector), 5);
     CHECK_EQ(PLACE_BY("mov %1, %%ss;" GETPID "mov %%ss:(%2), %0; mov %%ds, %%eax; mov %%eax, %%ss", selector), 5);
     CHECK_EQ(sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = note_es, .sa_flags = SA_SIGINFO}, NULL), 0);
     CHECK_EQ(PLACE_BY("mov %1, %%es; int3; mov %%es:(%2), %0; push %%ds; pop %%es", selector), 5);
     CHECK_EQ(count, selector);
 }
+
+TEST(ds_es_and_ss_keep_their_segments_through_calls_and_signals) { check_that_ds_es_and_ss_keep(global_segment(-1, 5)); }
+TEST(ds_es_and_ss_keep_local_segments_through_calls_and_signals) { check_that_ds_es_and_ss_keep(local_segment(5000, 5)); }
 
 TEST(a_segments_limit_and_rights_hold) {
     struct user_desc segment = {-1, (uintptr_t)&count, sizeof count - 1, .seg_32bit = 1, .read_exec_only = 1};
@@ -172,15 +175,6 @@ TEST(each_of_many_local_selectors_reads_as_it_was_loaded_and_holds_in_other_thre
         CHECK(RELOADED_PLACE(selector) == place && sched_yield() == 0 && (common_selector = fs()) == selector);
         CHECK(!pthread_create(&thread, NULL, load_common_selector, (void *)place) && !pthread_join(thread, NULL));
     }
-}
-
-TEST(ds_es_and_ss_keep_local_segments_through_calls_and_signals) {
-    unsigned selector = local_segment(5000, 6);
-    CHECK_EQ(PLACE_BY("mov %1, %%ds;" GETPID "mov %%ds:(%2), %0; push %%ss; pop %%ds", selector), 6);
-    CHECK_EQ(PLACE_BY("mov %1, %%ss;" GETPID "mov %%ss:(%2), %0; mov %%ds, %%eax; mov %%eax, %%ss", selector), 6);
-    CHECK_EQ(sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = note_es, .sa_flags = SA_SIGINFO}, NULL), 0);
-    CHECK_EQ(PLACE_BY("mov %1, %%es; int3; mov %%es:(%2), %0; push %%ds; pop %%es", selector), 6);
-    CHECK_EQ(count, selector);
 }
 
 TEST(a_process_has_no_local_segment_that_it_has_cleared_or_another_has_made) {

@@ -6,7 +6,7 @@ use std::process::Command;
 use kernel::calls::{Support, support, support_on_i386};
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, folder, sandbox};
+use crate::programs::{Running, compile_as, folder, sandbox, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -19,6 +19,7 @@ pub fn all() -> Vec<Trial> {
         ss_lists_sockets_without_a_complaint,
         what_is_sent_to_syslog_is_in_the_log,
         what_cannot_be_had_is_named,
+        programs_that_were_built_with_sanitizers_run,
         a_private_mapping_of_a_large_file_can_be_written,
     ]
 }
@@ -154,4 +155,13 @@ for ask in [lambda: open('/dev/sda'), lambda: socket.socket(socket.AF_PACKET), l
     let log = Running::start(&mut sandbox(&["--", "python3", "-c", script])).finish().stderr;
     let named = ["the device /dev/sda", "packet socket", "AMX", "a 32-bit system call"];
     assert!(named.iter().all(|name| log.contains(name)) && log.lines().count() == named.len(), "{log}");
+}
+
+/// They reserve terabytes at fixed addresses. The search for leaks needs `ptrace`.
+fn programs_that_were_built_with_sanitizers_run() {
+    for kind in ["address", "thread"] {
+        let program = compile_as(&folder("sandbox/sanitized.c"), kind, &[&format!("-fsanitize={kind}")]);
+        let mut command = sandbox_with(&["--env", "ASAN_OPTIONS=detect_leaks=0"], &program);
+        assert_eq!(Running::start(&mut command).finish().expect_success(), "ran\n");
+    }
 }

@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 
 use super::{Memory, SpaceId};
 
-/// Between the program and the mappings that come down from the stack.
-const LIBRARIES: Range<GuestAddr> = GuestAddr(0x6000_0000_0000)..GuestAddr(0x6100_0000_0000);
+/// Above the program, and among the addresses that Linux could have given that. Sanitizers claim most others.
+const LIBRARIES: Range<GuestAddr> = GuestAddr(0x5600_0000_0000)..GuestAddr(0x5680_0000_0000);
 const MARGIN: u64 = 32 << 20;
 
 const REMEMBERED_SEARCHES: usize = 8;
