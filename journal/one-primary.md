@@ -40,7 +40,7 @@ The pending revision needed no field of its own. One that ends no program is app
 
 ## Cost
 
-A request and an epoch have no new allocation or system call. There is one reading of the clock less in each epoch, since the pause is measured to the time of the last plan. A backup no longer works out the budget's `Path`, three times in each turn, for nothing.
+By reading the code, a request and an epoch have no new allocation or system call. There is one reading of the clock less in each epoch, since the pause is measured to the time of the last plan. A backup no longer works out the budget's `Path`, three times in each turn, for nothing.
 
 The compiler's profile names functions, so it must be made again for those that have moved.
 
@@ -53,4 +53,4 @@ The compiler's profile names functions, so it must be made again for those that 
 
 The new lines are mostly the two traits, and the product's side of them.
 
-Seventeen unit tests take a fake program through stops, updates and removals in under a second. Five of them repeat their change with a failover after each number of turns.
+Seventeen unit tests take a fake program through stops, updates and removals in under a second. Five of them repeat their change with a failover after each number of turns. Six bugs were planted, one at a time, and each failed a test: no turn between the signal and the kill, a saved stop ignored, no restart timer, an answer before its commit, a removal that waits for no reset, and a grace that runs in an outage.

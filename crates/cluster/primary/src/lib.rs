@@ -9,7 +9,8 @@
 //! 2. [`Primary::prepare_run`] says whether clients' packets are to wake the host.
 //! 3. [`Primary::run`] runs the program until it needs attention, the host does, or a [`Timer`] expires.
 //!
-//! Every [`Moment`] is of the [`replica::Replica`]'s clock.
+//! No timer brings the step that follows a cut. Its commit does, so a turn must follow each [`Primary::settle`] that
+//! comes outside one. Every [`Moment`] is of the [`replica::Replica`]'s clock.
 
 #![forbid(unsafe_code)]
 

@@ -15,6 +15,8 @@ use self::fake::{CRASHING, DEAF, MISSING, WRITER};
 use crate::{Life, Purpose};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// No change takes as many.
+const MOST_TURNS: usize = 100;
 const GRACE: Duration = Duration::from_millis(400);
 
 fn spec(command: &str) -> ServiceSpec {
@@ -72,7 +74,7 @@ fn outcome(bench: &mut Bench) -> String {
 /// the steps of life at which those failovers came.
 fn fail_over_at_each_step(command: &str, change: fn(&mut Bench), expected: &str) -> BTreeSet<&'static str> {
     let mut steps = BTreeSet::new();
-    for turns in 0.. {
+    for turns in 0..MOST_TURNS {
         let mut bench = with_client(command);
         change(&mut bench);
         (0..turns).for_each(|_| bench.step(bench.now + SECOND));
@@ -83,10 +85,10 @@ fn fail_over_at_each_step(command: &str, change: fn(&mut Bench), expected: &str)
         assert_eq!(outcome(&mut bench), expected, "with a failover after {turns} turns, while it was {step}");
         steps.insert(step);
         if is_last {
-            break;
+            return steps;
         }
     }
-    steps
+    panic!("the change is never complete without a failover")
 }
 
 #[test]
@@ -124,9 +126,11 @@ fn a_removal_is_reported_only_with_its_clients_reset_wherever_a_failover_comes()
 fn a_removal_that_is_called_off_while_the_service_closes_leaves_it_stopped() {
     let mut bench = with_client("old");
     remove(&mut bench);
-    while !matches!(bench.primary().life(), Life::Closing { .. }) {
+    let closes = (0..MOST_TURNS).any(|_| {
         bench.step(bench.now + SECOND);
-    }
+        matches!(bench.primary().life(), Life::Closing { .. })
+    });
+    assert!(closes);
     revise(&mut bench.assignment).is_removal = false;
     bench.step(bench.now);
     assert!(matches!(bench.primary().life(), Life::Exited(_)));
