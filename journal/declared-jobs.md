@@ -22,4 +22,7 @@ any risky change, and if it is to change itself, it goes before the services tha
 
 **Selectors.** `stop -l region=$UNSET` stopped every service without that label. `KEY=` is now refused in every command, and `'!KEY'`, as in kubectl, asks for those.
 
+**A wrong guess.** The first reproducer let its canary crash at once. `apply` removes such a service, so the next line was the canary, and rightly got the release, before the fix and after.
+With a crash after 5 s, 2 of 2 sound servers got the release before, and none does now.
+
 **Tests.** `life::canaries::a_server_that_had_crashed_*`, `a_job_that_has_listened_*`, `a_service_that_has_lost_its_verdict_*`, and `life::rollouts::a_bad_change_*`.

@@ -36,6 +36,16 @@ fn a_rollouts_undo_takes_its_keep_and_never_its_overwrite() {
 }
 
 #[test]
+fn an_undo_is_refused_if_a_keep_would_leave_what_its_update_has_overwritten() {
+    let script = "mkdir db; echo $v > db/settings; echo \"[ $v = 1 ] && exec sleep 600; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b --release /app --keep /app/db -- sh server.sh");
+    let update = "update -l a=b --allow-restart --copy 2:/app --overwrite /app/db/settings --healthy-for 10m";
+    cluster.refused(update, "could not be undone: /app/db/settings was overwritten");
+    cluster.ok("update app --undo --overwrite /app/db/settings");
+    assert_eq!(shell(&cluster, "cat db/settings"), "1");
+}
+
+#[test]
 fn nothing_of_the_programs_is_deleted_to_make_way() {
     let cluster = with_releases("echo $v > acl", "-- sleep 600");
     shell(&cluster, "mkdir -p /data/deep /empty; echo mine | tee /data/deep/db /single; ln -s /data /link");
