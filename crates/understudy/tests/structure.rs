@@ -211,12 +211,27 @@ fn the_primary_and_its_input_queue_do_no_io_and_read_no_clock() {
     }
 }
 
+/// Only the mechanism beside them calls the host, so that a plan that is drawn from a seed is the whole decision.
+#[test]
+fn the_fault_policy_and_the_records_of_memory_do_no_io_and_read_no_clock() {
+    let mut files = sources(&Path::new(TOP).join("crates/program/sandbox/src/memory"), &[]);
+    let is_a_part = |name: &String| ["accounting", "dirty", "mappings", "policy"].contains(&name.as_str());
+    files.retain(|(module, _)| module.first().is_some_and(is_a_part) && *module != ["policy", "hooks"]);
+    assert!(files.len() > 4);
+    for (_, file) in files {
+        let source = fs::read_to_string(&file).unwrap();
+        let mut found = ways_to_the_host(&source);
+        found.extend(["Platform", "host_clock", "now()"].into_iter().filter(|word| source.contains(word)));
+        assert!(found.is_empty(), "{} uses {found:?}: take that as an argument", file.display());
+    }
+}
+
 /// Without its feature, `sabotage` is a function that returns `false`.
 #[test]
 fn the_packaged_executables_link_no_test_equipment() {
     let linked = linked_by("understudy");
     assert!(["node", "replica-process", "clap/derive"].iter().all(|name| linked.contains(*name)));
-    let hooks = ["sabotage/sabotage", "state/rehearsal"].map(String::from);
+    let hooks = ["sabotage/sabotage", "sandbox/test-hooks", "state/rehearsal"].map(String::from);
     let equipment = crates("testing/").into_iter().filter(|name| name != "sabotage").chain(hooks);
     assert_eq!(Vec::from_iter(equipment.filter(|name| linked.contains(name))), [""; 0]);
 }

@@ -1,18 +1,18 @@
 //! What the sandbox costs: calls, faults and forks beside Linux's, idle epochs, and a restore.
 
-use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use image::{BlobStore, Image};
-use model::ProgramSpec;
-use sandbox::{Attention, Sandbox, Setup};
+use sandbox::{Attention, Sandbox};
+
+use crate::rig::{compile, cut, setup, start};
+
+mod rig;
 
 fn main() {
     let folder = tempfile::tempdir().unwrap();
-    let workloads = compile(folder.path());
+    let workloads = compile("workloads", folder.path());
     let setup = |arguments: &[&str]| setup(&workloads, arguments, folder.path());
 
     let native = Command::new(&workloads).arg("time").output().unwrap().stdout;
@@ -36,40 +36,6 @@ fn main() {
     }
 }
 
-fn compile(folder: &Path) -> PathBuf {
-    let executable = folder.join("workloads");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/workloads.c");
-    assert!(
-        Command::new("cc")
-            .args(["-O2", "-pthread", source, "-o"])
-            .arg(&executable)
-            .status()
-            .unwrap()
-            .success()
-    );
-    executable
-}
-
-fn setup(workloads: &Path, arguments: &[&str], folder: &Path) -> Setup {
-    let blobs = BlobStore::open(&folder.join("blobs")).unwrap();
-    let command = ["/workloads"].iter().chain(arguments).map(|word| word.to_string()).collect();
-    let mut program = ProgramSpec { command, memory: 4 << 30, ..ProgramSpec::default() };
-    let copy = format!("{}:/workloads", workloads.display()).parse().unwrap();
-    sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
-    Setup {
-        program,
-        blobs,
-        hostname: "bench".into(),
-        address: Ipv4Addr::new(10, 0, 0, 1),
-        mtu: 1500,
-        known_time: None,
-    }
-}
-
-fn start(setup: Setup) -> Sandbox {
-    Sandbox::start(setup, Image::new().unwrap()).map_err(|failure| failure.error).unwrap()
-}
-
 /// Runs the program until it has printed something and gone idle.
 fn run_until_output(sandbox: &mut Sandbox) -> Vec<u8> {
     let (silent, _writer) = std::io::pipe().unwrap();
@@ -82,14 +48,6 @@ fn run_until_output(sandbox: &mut Sandbox) -> Vec<u8> {
         }
     }
     output
-}
-
-fn cut(sandbox: &mut Sandbox) -> sandbox::Cut {
-    let index = sandbox.image().index() + 1;
-    let cut = sandbox.cut(index).unwrap();
-    sandbox.image_mut().settle(index);
-    sandbox.released(cut.output.mark);
-    cut
 }
 
 /// The median time and the size of an epoch in which nothing happened.

@@ -95,7 +95,7 @@ impl Sandbox {
         }
         *self.records.clock = self.clock.reading();
         let cut = Cut { epoch: Vec::new(), output: self.output.take(), differences: self.compare_pages()? };
-        self.memory.adopt_if_due()?;
+        self.memory.move_if_due()?;
         self.announced = Announced::default();
         self.go_on().map(|()| cut)
     }

@@ -53,6 +53,8 @@ pub use crate::life::{KnownTime, Purpose, Setup};
 use crate::mailbox::Mailbox;
 pub use crate::memory::EmptySandbox;
 use crate::memory::Memory;
+#[cfg(feature = "test-hooks")]
+pub use crate::memory::draw_memory_plans;
 pub use crate::other_tree::{CONTENTS_LOST, LINK_KEPT, change_tree, claimed_system_files};
 pub use crate::output::Output;
 use crate::records::Records;

@@ -98,7 +98,8 @@ impl Sandbox {
     /// Takes the kernel's word for the room that its objects leave, as far as that can be true.
     pub(crate) fn read_figures(&mut self) {
         let claimed = self.memory.platform.status().from_kernel.page_limit.load(Relaxed);
-        self.memory.page_limit = claimed.min(self.setup.program.memory.saturating_add(self.forgiven_pages));
+        self.memory
+            .set_page_limit(claimed.min(self.setup.program.memory.saturating_add(self.forgiven_pages)));
     }
 
     fn check_growth(&self) -> Result<(), Error> {
@@ -163,10 +164,10 @@ impl Sandbox {
             }
             Message::Unmap(space, range, writes) => {
                 if writes == Writes::Kept {
-                    memory.save_drafts(space, &range)?;
+                    memory.save_private_copies(space, &range)?;
                 }
                 memory.unmap_with(space, range, writes)?;
-                // Closing the middle of a window makes two of it.
+                // Unmapping the middle of a host mapping makes two of it.
                 memory.make_room()?;
             }
             Message::Overlay(space, address, code) => memory.overlay(space, address, code)?,

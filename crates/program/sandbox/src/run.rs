@@ -199,7 +199,7 @@ impl Sandbox {
 
     /// How much the program may be able to write without a fault, and so without passing the mark.
     pub fn set_most_unwatched(&mut self, bytes: u64) {
-        self.memory.most_unwatched = bytes;
+        self.memory.set_most_unwatched(bytes);
     }
 
     /// Gives the news, if there is any, and otherwise waits once.

@@ -21,7 +21,7 @@ use crate::records::Records;
 use crate::{Error, Purpose};
 
 /// A turn stops at the space that takes it past this many.
-const WINDOWS_IN_A_TURN: usize = 256;
+const MAPPINGS_IN_A_TURN: usize = 256;
 const BETWEEN_PASSES: Duration = Duration::from_millis(500);
 /// A pass over many spaces is that much rarer.
 const FOR_EACH_SPACE: Duration = Duration::from_millis(2);
@@ -100,12 +100,12 @@ impl Warmer {
     }
 
     fn next_footprints(&mut self, image: &Image) -> Vec<(SpaceId, Footprint)> {
-        let (mut batch, mut windows) = (Vec::new(), 0);
-        while windows < WINDOWS_IN_A_TURN
+        let (mut batch, mut mappings) = (Vec::new(), 0);
+        while mappings < MAPPINGS_IN_A_TURN
             && let Some(space) = self.remaining.pop()
         {
             let footprint = Footprint::load(image, space);
-            windows += 1 + footprint.as_ref().map_or(0, Footprint::window_count);
+            mappings += 1 + footprint.as_ref().map_or(0, Footprint::mapping_count);
             batch.extend(footprint.map(|it| (space, it)));
         }
         batch

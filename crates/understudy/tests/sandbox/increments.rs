@@ -58,7 +58,7 @@ impl<'a> Showing<'a> {
     }
 }
 
-fn compare(seed: u64) {
+pub fn compare(seed: u64) {
     let blobs = tempfile::tempdir().unwrap();
     let program = compile(&folder("sandbox/shuffle_memory.c"));
     let command = ["/shuffle", &seed.to_string(), &ROUNDS.to_string()];

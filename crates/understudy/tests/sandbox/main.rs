@@ -20,6 +20,7 @@ mod moved_pages;
 mod open_bugs;
 mod patches;
 mod pinning;
+mod plans;
 mod programs;
 mod racing;
 mod resets;
@@ -72,6 +73,7 @@ fn main() {
         open_bugs::all(),
         patches::all(),
         pinning::all(),
+        plans::all(),
         racing::all(),
         resets::all(),
         restoring::all(),

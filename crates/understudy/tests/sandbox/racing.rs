@@ -14,13 +14,13 @@ use crate::hangs::HangGuard;
 use crate::programs::{compile, folder};
 
 /// A program, and how many steps it takes.
-const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
-const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
-const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
-const CROWD: (&str, &str) = ("sandbox/crowd.c", "600");
-const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
+pub const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
+pub const FAMILY: (&str, &str) = ("sandbox/family_memory.c", "150");
+pub const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
+pub const CROWD: (&str, &str) = ("sandbox/crowd.c", "600");
+pub const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
 
-const FIRST_FURTHER_SEED: u64 = 100;
+pub const FIRST_FURTHER_SEED: u64 = 100;
 
 // `UNDERSTUDY_MEMORY_SEEDS=N` adds N seeds of each memory test, half of them with whole scrubs. Off because each
 // takes about 25 s of a core. Set it after any change to write tracking. See journal/bug-moved-page.md.
@@ -81,13 +81,13 @@ fn nothing_stale_survives_in_a_warm_sandbox() {
     race_with(Some(Warmer::default()), (FAMILY.0, "100000000"), 1);
 }
 
-fn race(program: (&str, &str), seed: u64) {
+pub fn race(program: (&str, &str), seed: u64) {
     race_with(None, program, seed);
 }
 
 /// With a warmer it ends after some failovers. Each finds the sandbox made as far as it happens to be, from
 /// footprints that grow ever older.
-fn race_with(mut warmer: Option<Warmer>, (source, steps): (&str, &str), seed: u64) {
+pub fn race_with(mut warmer: Option<Warmer>, (source, steps): (&str, &str), seed: u64) {
     const WARM_FAILOVERS: u32 = 12;
     let blobs = tempfile::tempdir().unwrap();
     let program = compile(&folder(source));

@@ -6,21 +6,19 @@
 use std::ops::Range;
 use std::os::fd::AsFd;
 
-use abi::Protection;
 use image::PAGE;
 use platform::{LentFile, Platform, SharedMemory};
 use runtime::protocol::PageIn;
 use rustc_hash::FxHashMap;
 use state::ContentHash;
 
-use super::paging::ALLOWANCE;
-use super::windows::{Origin, Shows, Window};
-use super::{EVERYWHERE, Memory};
+use super::Memory;
+use super::mappings::{HostMapping, Kind, Origin};
 use crate::Error;
 use crate::base::BaseFiles;
 
 const SIZE: u64 = 1 << 40;
-/// A library is copied in large parts, so that a process needs few windows on it. A database is read here and there.
+/// A library is copied in large parts, so that a process needs few mappings on it. A database is read here and there.
 const LIBRARY: u64 = 32 << 20;
 const LARGE_PART: u64 = 512 << 10;
 const SMALL_PART: u64 = 64 << 10;
@@ -28,10 +26,10 @@ const SMALL_PART: u64 = 64 << 10;
 /// Nothing in it ever changes once it is filled. When it has grown too large, another takes its place.
 pub(super) struct BlobPages {
     memory: SharedMemory,
-    pub lent: Option<LentFile>,
+    lent: Option<LentFile>,
     copies: FxHashMap<ContentHash, BlobCopy>,
     unused: u64,
-    pub filled_bytes: u64,
+    filled_bytes: u64,
 }
 
 struct BlobCopy {
@@ -46,6 +44,14 @@ impl BlobPages {
     pub fn new() -> Result<Self, Error> {
         let memory = SharedMemory::new("understudy-base-files", SIZE)?;
         Ok(Self { memory, lent: None, copies: FxHashMap::default(), unused: 0, filled_bytes: 0 })
+    }
+
+    pub fn filled_bytes(&self) -> u64 {
+        self.filled_bytes
+    }
+
+    pub fn take_back(&mut self, platform: &mut Platform) -> Result<(), Error> {
+        Ok(self.lent.take().map_or(Ok(()), |file| platform.take_back(file))?)
     }
 
     pub fn lend(&mut self, platform: &mut Platform) -> Result<LentFile, Error> {
@@ -97,34 +103,32 @@ impl Memory {
         offset: u64,
         base: &mut BaseFiles,
     ) -> Result<(), Error> {
-        let (mapping, page) = (&fault.mapping, fault.address - fault.address % PAGE);
-        if self.windows.at(fault.space, page).is_some() {
+        let (area, page) = (&fault.mapping, fault.address - fault.address % PAGE);
+        if self.mappings.at(fault.space, page).is_some() {
             return Ok(());
         }
         self.make_room()?;
-        if self.blob_pages.filled_bytes >= self.page_limit.max(ALLOWANCE) || self.blob_pages.unused > SIZE / 2
+        let tuning = self.policy.tuning();
+        if self.blob_pages.filled_bytes >= self.accounting.page_limit().max(tuning.allowance)
+            || self.blob_pages.unused > tuning.most_blob_bytes.min(SIZE / 2)
         {
             self.drop_blob_pages()?;
         }
         let (place, filled) = self.blob_pages.fill(blob, offset, base)?;
-        let around = mapping.range.start.0.max(page.saturating_sub(offset - filled.start))
-            ..mapping.range.end.0.min(page + (filled.end - offset));
-        let range = self.windows.gap(fault.space, page, around);
+        let around = area.range.start.0.max(page.saturating_sub(offset - filled.start))
+            ..area.range.end.0.min(page + (filled.end - offset));
+        let range = self.mappings.gap(fault.space, page, around);
         let part = (self.blob_pages.lend(&mut self.platform)?, place + offset - (page - range.start));
-        let origin = Some(Origin::in_blob(blob, mapping));
-        let window = Window { origin, ..Window::new(range, Shows::Blob, false) };
-        self.map(fault.space, window, part, mapping.protection.contains(Protection::EXECUTE), false)
+        let origin = Origin::in_blob(blob, area);
+        self.map_shared(fault.space, HostMapping::of_blob(range, origin), part, origin.is_executable, false)
     }
 
     /// The host frees them once nothing maps them.
     fn drop_blob_pages(&mut self) -> Result<(), Error> {
-        for space in Vec::from_iter(self.spaces.keys().copied()) {
-            let windows = self.windows.overlapping(space, &EVERYWHERE).filter(|it| it.shows == Shows::Blob);
-            let ranges = Vec::from_iter(windows.map(|window| window.range.clone()));
-            ranges.into_iter().try_for_each(|range| self.unmap(space, range))?;
-        }
-        self.drop_leftovers()?;
-        let old = std::mem::replace(&mut self.blob_pages, BlobPages::new()?);
-        Ok(old.lent.into_iter().try_for_each(|file| self.platform.take_back(file))?)
+        let mapped = self.mappings.all().filter(|(_, mapping)| mapping.kind == Kind::Blob);
+        let mapped = Vec::from_iter(mapped.map(|(space, mapping)| (space, mapping.range.clone())));
+        mapped.into_iter().try_for_each(|(space, range)| self.unmap(space, range))?;
+        self.drop_caches()?;
+        std::mem::replace(&mut self.blob_pages, BlobPages::new()?).take_back(&mut self.platform)
     }
 }

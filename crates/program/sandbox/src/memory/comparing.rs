@@ -1,4 +1,4 @@
-//! Giving the image written pages to compare and ship: live ones from our own mapping, and drafts out of their process.
+//! Giving the image written pages to compare and ship: live ones from our own mapping, and private copies out of their process.
 
 use std::io;
 
@@ -9,13 +9,20 @@ use sabotage::Bug;
 use state::ObjectId;
 
 use super::Memory;
-use super::live::position;
+use super::mappings::PageName;
 use crate::Error;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// What is shipped need not be patched into the image before the threads go on.
+    Cut,
+    BetweenCuts,
+}
 
 /// Where the bytes of a written page are.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
-    Draft,
+    PrivateCopy,
     /// At this place among the live pages.
     Filled(u64),
     /// The same, but it may be a hole, which our mapping would fill.
@@ -23,25 +30,101 @@ enum Source {
 }
 
 impl Memory {
+    /// Brings the image up to date with live pages, and with the `writer`'s private copies.
+    pub(super) fn ship(
+        &mut self,
+        mut pages: Vec<PageName>,
+        writer: Option<SpaceId>,
+        occasion: Occasion,
+    ) -> Result<(), Error> {
+        pages.sort_unstable();
+        pages.dedup();
+        self.compare(&pages, writer, occasion).map(drop)
+    }
+
+    /// As `ship`, where the private copies are in order. Says for each page whether it has changed.
+    pub(super) fn compare(
+        &mut self,
+        pages: &[PageName],
+        writer: Option<SpaceId>,
+        occasion: Occasion,
+    ) -> Result<Vec<bool>, Error> {
+        let mut verdicts = Vec::with_capacity(pages.len());
+        for run in pages.chunk_by(|page, next| page.0 == next.0 && page.1 < next.1) {
+            let (object, before) = (run[0].0, self.image.touched_bytes());
+            if self.image.is_file(object) {
+                let mut bytes = [0; PAGE as usize];
+                for &(_, offset) in run {
+                    let is_live =
+                        !self.misses_a_page(occasion) && self.read_live(object, offset, &mut bytes)?;
+                    verdicts.push(is_live && self.ship_page(object, offset, &bytes)?);
+                }
+            } else {
+                let offsets = Vec::from_iter(run.iter().map(|(_, offset)| *offset));
+                verdicts.extend(self.ship_in_memory(object, &offsets, writer, occasion)?);
+            }
+            self.accounting.blame(
+                writer.unwrap_or(SpaceId::owning(object)),
+                before,
+                self.image.touched_bytes(),
+            );
+        }
+        Ok(verdicts)
+    }
+
+    /// Says whether the page is live.
+    pub(super) fn read_live(
+        &self,
+        object: ObjectId,
+        offset: u64,
+        into: &mut [u8; PAGE as usize],
+    ) -> Result<bool, Error> {
+        let Some(granule) = self.live.get(object, offset).filter(|it| !it.is_absent(offset)) else {
+            return Ok(false);
+        };
+        match granule.is_filled(offset) {
+            true => self.live.memory().read_into(granule.place(offset), into),
+            false => self.live.memory().read_sparse(granule.place(offset), into)?,
+        }
+        Ok(true)
+    }
+
+    /// Says whether it has changed.
+    pub(super) fn ship_page(
+        &mut self,
+        object: ObjectId,
+        offset: u64,
+        bytes: &[u8; PAGE as usize],
+    ) -> Result<bool, Error> {
+        let has_changed = self.image.ship(object, offset, bytes)?;
+        if has_changed
+            && let Some(granule) = self.live.get_mut(object, offset).filter(|it| !it.is_absent(offset))
+        {
+            granule.note_filled(offset..offset + PAGE);
+        }
+        Ok(has_changed)
+    }
+
     /// Says for each of some pages of an object in memory, whose offsets must rise, whether it has changed.
     /// Those that are not live count only if they are the `writer`'s own.
-    pub(super) fn ship_in_memory(
+    fn ship_in_memory(
         &mut self,
         object: ObjectId,
         pages: &[u64],
         writer: Option<SpaceId>,
+        occasion: Occasion,
     ) -> Result<Vec<bool>, Error> {
         let owner = writer.filter(|space| space.object() == object);
-        let (offsets, sources) = self.find_sources(object, pages, owner.is_some());
+        let (offsets, sources) = self.find_sources(object, pages, owner.is_some(), occasion);
         if offsets.is_empty() {
             return Ok(vec![false; pages.len()]);
         }
-        let drafts = offsets.iter().zip(&sources).filter(|(_, source)| **source == Source::Draft);
-        let drafts = Vec::from_iter(drafts.map(|(offset, _)| *offset));
-        let owner = owner.filter(|_| !drafts.is_empty());
-        let process = owner.map(|space| self.process_of(space)).transpose()?;
+        let copies = offsets.iter().zip(&sources).filter(|(_, source)| **source == Source::PrivateCopy);
+        let copies = Vec::from_iter(copies.map(|(offset, _)| *offset));
+        let owner = owner.filter(|_| !copies.is_empty());
+        let process = owner.map(|space| self.mappings.process_of(space)).transpose()?;
 
-        let (charged, image, live) = (self.image.touched_bytes(), &mut self.image, &*self.live.memory);
+        let (image, live) = (&mut self.image, self.live.memory());
         let show = |source: &Source| {
             if let Source::Filled(place) = *source { Some(live.atomics(place)) } else { None }
         };
@@ -60,39 +143,60 @@ impl Memory {
             None => ship(None).map_err(|cause| image::Error::from(cause).into()),
         };
         // Only patching shows who has passed the limit.
-        let has_room = self.image.touched_bytes() + self.image.unpatched_bytes() <= self.page_limit;
-        if !(self.is_collecting && has_room) {
+        let has_room =
+            self.image.touched_bytes() + self.image.unpatched_bytes() <= self.accounting.page_limit();
+        if !(occasion == Occasion::Cut && has_room) {
             self.image.patch_shipped();
         }
         let have_changed = shipped??;
-        self.blame(writer.unwrap_or(SpaceId::owning(object)), charged);
-        owner.into_iter().for_each(|space| self.note_drafts_read(space, &drafts));
+        if let Some(space) = owner {
+            self.ask_policy(|policy, stats| policy.note_copies_read(space, &copies, stats));
+        }
 
         for ((&offset, source), &has_changed) in offsets.iter().zip(sources).zip(&have_changed) {
             if let Source::Sparse(_) = source {
-                self.unmeasured += PAGE;
-                let granule = self.live.get_mut(object, offset).expect("it was just read");
-                granule.filled.set(position(offset), has_changed);
+                self.accounting.add_live_bytes(PAGE);
+                if has_changed {
+                    self.live
+                        .get_mut(object, offset)
+                        .expect("it was just read")
+                        .note_filled(offset..offset + PAGE);
+                }
             }
         }
         let mut verdicts = offsets.iter().zip(have_changed).peekable();
         Ok(pages.iter().map(|page| verdicts.next_if(|it| it.0 == page).is_some_and(|it| it.1)).collect())
     }
 
-    fn find_sources(&self, object: ObjectId, pages: &[u64], has_drafts: bool) -> (Vec<u64>, Vec<Source>) {
+    fn find_sources(
+        &self,
+        object: ObjectId,
+        pages: &[u64],
+        has_copies: bool,
+        occasion: Occasion,
+    ) -> (Vec<u64>, Vec<Source>) {
         let mut found = (Vec::with_capacity(pages.len()), Vec::with_capacity(pages.len()));
         for near in pages.chunk_by(|page, next| page / GRANULE == next / GRANULE) {
             let granule = self.live.get(object, near[0]);
             let source_of = |page: u64| match granule {
-                None => has_drafts.then_some(Source::Draft),
-                Some(it) if it.absent.get(position(page)) => None,
-                Some(it) if it.filled.get(position(page)) => Some(Source::Filled(it.place(page))),
+                None => has_copies.then_some(Source::PrivateCopy),
+                Some(it) if it.is_absent(page) => None,
+                Some(it) if it.is_filled(page) => Some(Source::Filled(it.place(page))),
                 Some(it) => Some(Source::Sparse(it.place(page))),
             };
-            let noticed = near.iter().filter(|_| !is_missed(self));
+            let noticed = near.iter().filter(|_| !self.misses_a_page(occasion));
             found.extend(noticed.filter_map(|&page| Some((page, source_of(page)?))));
         }
         found
+    }
+
+    /// A deliberate bug. Any sooner, it would end most programs as they start.
+    /// The page is forgotten, so the program loses the write too if it is unmapped before the scrub has come by.
+    /// Outside a cut that would mostly follow at once, so it strikes only in one.
+    fn misses_a_page(&self, occasion: Occasion) -> bool {
+        occasion == Occasion::Cut
+            && self.image.index() > 200
+            && sabotage::strikes_now_and_then(Bug::MissWrite)
     }
 }
 
@@ -104,26 +208,21 @@ fn read_batch(
 ) -> io::Result<()> {
     let is_one_read = |source: &Source, next: &Source| match (*source, *next) {
         (Source::Sparse(place), Source::Sparse(next)) => place + PAGE == next,
-        both => both == (Source::Draft, Source::Draft),
+        both => both == (Source::PrivateCopy, Source::PrivateCopy),
     };
     for run in sources.chunk_by(is_one_read) {
         let (pages, into) =
             pages.split_off(..run.len()).zip(into.split_off_mut(..run.len())).expect("all are as long");
         match run[0] {
-            Source::Draft => read_pages(reader.expect("drafts come with a reader"), pages, into)?,
+            Source::PrivateCopy => {
+                read_pages(reader.expect("private copies come with a reader"), pages, into)?
+            }
             Source::Sparse(place) | Source::Filled(place) => {
                 live.read_sparse(place, into.as_flattened_mut()).map_err(io::Error::other)?
             }
         }
     }
     Ok(())
-}
-
-/// A deliberate bug. Any sooner, it would end most programs as they start.
-/// The page is forgotten, so the program loses the write too if its window closes before the scrub has come by.
-/// Outside a cut that would mostly follow at once, so it strikes only in one.
-pub(super) fn is_missed(memory: &Memory) -> bool {
-    memory.is_collecting && memory.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite)
 }
 
 pub(super) fn read_pages(reader: &Reader, pages: &[u64], into: &mut [[u8; PAGE as usize]]) -> io::Result<()> {

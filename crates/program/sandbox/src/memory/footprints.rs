@@ -1,7 +1,7 @@
 //! What each address space has mapped, for backups to map [beforehand](super::warm).
 //!
 //! The primary keeps a *footprint* of each lasting space in the image, so it reaches whoever might go on from there. It is
-//! only advice. One that is old, garbled or made up costs time, since every window is checked as it is taken over.
+//! only advice. One that is old, garbled or made up costs time, since every mapping is checked as it is taken over.
 
 use std::time::{Duration, Instant};
 
@@ -9,18 +9,17 @@ use abi::USER_TOP;
 use image::{GRANULE, Image, PAGE};
 use kernel::SpaceId;
 use platform::Access;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
-use super::leftovers::Leftover;
 use super::live::granule_start;
-use super::windows::{Origin, Shows};
+use super::mappings::{self, CachedMapping, Origin};
 use super::{EVERYWHERE, Memory};
 
 const KIND: Kind = Kind(135);
 /// Enough for a heap of 16 GiB.
-const MOST_WINDOWS: usize = 8192;
+const MOST_MAPPINGS: usize = 8192;
 const MOST_CARRIERS: usize = 8;
 const MOST_PATCHED: usize = 512;
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
@@ -29,7 +28,7 @@ const FOR_EACH_SPACE: Duration = Duration::from_millis(1);
 /// A process that has slept for so long is not worth the backups' memory.
 const IDLE: Duration = Duration::from_secs(60);
 /// A cut stops at the space that takes it past this many.
-const WINDOWS_AT_A_CUT: usize = 512;
+const MAPPINGS_AT_A_CUT: usize = 512;
 /// The clock is read for only one cut in so many.
 const CUTS_BETWEEN_LOOKS: u64 = 8;
 
@@ -37,7 +36,7 @@ const CUTS_BETWEEN_LOOKS: u64 = 8;
 pub(crate) struct Footprint {
     pub(super) carriers: usize,
     /// In order. As stored, private ones that meet where a granule ends are joined, and have no place in any file.
-    pub(super) windows: Vec<Leftover>,
+    pub(super) mappings: Vec<CachedMapping>,
     /// The pages that have overlays, in order.
     pub(super) patched: Vec<u64>,
 }
@@ -50,6 +49,19 @@ pub(super) struct Survey {
     /// is in two surveys is no brief child.
     seen: FxHashMap<SpaceId, Instant>,
     remaining: Vec<SpaceId>,
+    /// Those that have a process, and have run since.
+    have_run: FxHashSet<SpaceId>,
+}
+
+impl Survey {
+    pub fn note_running(&mut self, space: SpaceId) {
+        self.have_run.insert(space);
+    }
+
+    /// The space has lost its process.
+    pub fn forget(&mut self, space: SpaceId) {
+        self.have_run.remove(&space);
+    }
 }
 
 fn key_of(space: SpaceId) -> RecordKey {
@@ -62,34 +74,35 @@ impl Footprint {
         image.records(KIND).map(|(key, _)| SpaceId(key.id))
     }
 
-    pub fn window_count(&self) -> usize {
-        self.windows.len()
+    pub fn mapping_count(&self) -> usize {
+        self.mappings.len()
     }
 
-    /// With the windows that faults would now open there on this machine.
+    /// With the mappings that faults would now open there on this machine.
     pub fn load(image: &Image, space: SpaceId) -> Option<Self> {
-        let Self { carriers, windows, mut patched } =
+        let Self { carriers, mappings, mut patched } =
             postcard::from_bytes(image.record(key_of(space))?).ok()?;
         (image.contains(space.object()) && !image.is_file(space.object())).then_some(())?;
         let mut end = 0;
-        let is_possible = |Leftover { range, origin, is_writable }: &Leftover| {
+        let is_possible = |CachedMapping { range, origin, is_writable }: &CachedMapping| {
             let fits = end <= range.start && range.start < range.end && range.end <= USER_TOP.0;
             end = end.max(range.end);
             fits && (range.start | range.end).is_multiple_of(PAGE)
                 && origin.blob.is_none_or(|blob| image.needs_blob(blob) && !is_writable)
         };
-        let windows = windows.into_iter().filter(is_possible).flat_map(|joined| place(image, space, joined));
+        let mappings =
+            mappings.into_iter().filter(is_possible).flat_map(|joined| place(image, space, joined));
         patched.truncate(MOST_PATCHED);
         Some(Self {
             carriers: carriers.clamp(1, MOST_CARRIERS),
-            windows: windows.take(MOST_WINDOWS).collect(),
+            mappings: mappings.take(MOST_MAPPINGS).collect(),
             patched,
         })
     }
 }
 
 /// Cuts private memory into its granules, and finds where this image has each.
-fn place(image: &Image, space: SpaceId, mut rest: Leftover) -> impl Iterator<Item = Leftover> {
+fn place(image: &Image, space: SpaceId, mut rest: CachedMapping) -> impl Iterator<Item = CachedMapping> {
     std::iter::from_fn(move || {
         let mut next = Some(rest.clone()).filter(|it| !it.range.is_empty())?;
         if next.origin.is_private() {
@@ -106,8 +119,8 @@ fn place(image: &Image, space: SpaceId, mut rest: Leftover) -> impl Iterator<Ite
 impl Memory {
     /// Brings the footprints that are due up to date, in the epoch with this index. Threads may be running.
     pub fn survey(&mut self, index: u64) {
-        let mut windows = 0;
-        while windows < WINDOWS_AT_A_CUT
+        let mut mappings = 0;
+        while mappings < MAPPINGS_AT_A_CUT
             && let Some(space) = self.survey.remaining.pop()
         {
             match self.footprint_of(space).map(|it| postcard::to_stdvec(&it).expect("it is plain data")) {
@@ -115,7 +128,7 @@ impl Memory {
                 Some(bytes) => self.image.put(key_of(space), &bytes),
                 None => self.image.delete(key_of(space)),
             }
-            windows += 1 + self.windows.count(space);
+            mappings += 1 + self.mappings.count(space);
         }
         let pause = BETWEEN_SURVEYS + FOR_EACH_SPACE * self.survey.seen.len() as u32;
         if index.is_multiple_of(CUTS_BETWEEN_LOOKS)
@@ -127,32 +140,35 @@ impl Memory {
     }
 
     fn begin_survey(&mut self, now: Instant) {
-        let before = &self.survey.seen;
-        let seen = FxHashMap::from_iter(self.spaces.iter_mut().filter_map(|(id, space)| {
-            let ran = if std::mem::take(&mut space.has_run) { now } else { *before.get(id)? };
-            (now < ran + IDLE).then_some((*id, ran))
+        let Survey { seen: before, have_run, .. } = &self.survey;
+        let seen = FxHashMap::from_iter(self.mappings.spaces().filter_map(|space| {
+            let ran = if have_run.contains(&space) { now } else { *before.get(&space)? };
+            (now < ran + IDLE).then_some((space, ran))
         }));
         let unused = Footprint::spaces(&self.image).filter(|space| !seen.contains_key(space));
         let remaining = unused.chain(seen.keys().copied().filter(|it| before.contains_key(it))).collect();
-        self.survey = Survey { began: Some(now), seen, remaining };
+        self.survey = Survey { began: Some(now), seen, remaining, have_run: FxHashSet::default() };
     }
 
     fn footprint_of(&self, space: SpaceId) -> Option<Footprint> {
         self.survey.seen.get(&space)?;
-        let carriers = self.platform.carriers_of(self.spaces.get(&space)?.process).count();
+        let carriers = self.platform.carriers_of(self.mappings.process_of(space).ok()?).count();
         let (mut footprint, mut code_end) = (Footprint { carriers, ..Footprint::default() }, 0);
-        for window in
-            self.windows.overlapping(space, &EVERYWHERE).filter(|it| !it.is_narrow).take(MOST_WINDOWS)
+        for mapping in self
+            .mappings
+            .overlapping(space, &EVERYWHERE)
+            .filter(|it| !it.is_demand_filled())
+            .take(MOST_MAPPINGS)
         {
-            let (range, is_writable) = (window.range.clone(), window.is_writable);
-            let origin = match (window.shows, window.origin.unwrap_or_default()) {
-                (Shows::Overlay(_), _) => {
+            let (range, is_writable) = (mapping.range.clone(), mapping.is_writable);
+            let origin = match (mapping.kind, mapping.origin.unwrap_or_default()) {
+                (mappings::Kind::Overlay(_), _) => {
                     footprint.patched.push(range.start);
                     code_end = if code_end == range.start { range.end } else { 0 };
                     continue;
                 }
-                (Shows::Shared(object, _), _) if object != space.object() => continue,
-                (Shows::Blob, origin) => origin,
+                (mappings::Kind::Live { object, .. }, _) if object != space.object() => continue,
+                (mappings::Kind::Blob, origin) => origin,
                 (_, origin) => Origin { shift: None, ..origin },
             };
             // Code goes on beneath its overlays.
@@ -160,15 +176,15 @@ impl Memory {
                 true => end == range.start && range.start.is_multiple_of(GRANULE),
                 false => end < code_end && code_end == range.start,
             };
-            match footprint.windows.last_mut() {
+            match footprint.mappings.last_mut() {
                 Some(last)
                     if (last.origin, last.is_writable) == (origin, is_writable) && meets(last.range.end) =>
                 {
                     last.range.end = range.end
                 }
-                _ => footprint.windows.push(Leftover { range, origin, is_writable }),
+                _ => footprint.mappings.push(CachedMapping { range, origin, is_writable }),
             }
-            code_end = window.range.end;
+            code_end = mapping.range.end;
         }
         Some(footprint)
     }

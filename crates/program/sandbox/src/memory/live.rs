@@ -13,31 +13,35 @@ use image::{Bitmap, GRANULE, Image, PAGE};
 use platform::SharedMemory;
 use state::ObjectId;
 
-use super::runs::LONGEST_RUN;
+use super::pages_of;
 use crate::Error;
 
 const SIZE: u64 = 1 << 40;
 /// The start of the memfd holds overlays.
 pub(super) const OVERLAYS: Range<u64> = 0..32 * GRANULE;
+/// Granules of a heap get their slots in blocks of this size, so that one host mapping can cover them.
+pub(super) const LONGEST_RUN: u64 = 16 * GRANULE;
 /// Freeing more pages than this is left to another thread.
 const FEW: usize = 256;
 
 /// An object, and the offset at which one of its granules starts.
 pub(super) type GranuleName = (ObjectId, u64);
 
+/// Invariants: no page is both absent and filled, and a space's own memory has no absent page.
+#[derive(Clone)]
 pub(super) struct Granule {
     /// Where it is in the memfd.
-    pub slot: u64,
+    slot: u64,
     /// The pages whose bytes are only in the image. For all others the memfd is right, holes and all.
-    pub absent: Bitmap,
+    absent: Bitmap,
     /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
-    pub filled: Bitmap,
-    /// Whether it is a space's own memory.
-    pub is_adopted: bool,
+    filled: Bitmap,
+    is_own_memory: bool,
 }
 
+/// Invariant: each slot below `unused` is one granule's, free, or being erased.
 pub(super) struct Live {
-    pub memory: Arc<SharedMemory>,
+    memory: Arc<SharedMemory>,
     granules: BTreeMap<GranuleName, Granule>,
     /// Slots that are all hole, and where those begin that were never used.
     free: Vec<u64>,
@@ -54,13 +58,63 @@ pub(super) fn position(offset: u64) -> usize {
     (offset % GRANULE / PAGE) as usize
 }
 
+/// Its pages are named by their offsets in the object, and ranges are of whole pages.
 impl Granule {
     fn new(slot: u64, absent: Bitmap) -> Self {
-        Self { slot, absent, filled: Bitmap::default(), is_adopted: false }
+        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false }
     }
 
     pub fn place(&self, offset: u64) -> u64 {
         self.slot + offset % GRANULE
+    }
+
+    pub fn is_own_memory(&self) -> bool {
+        self.is_own_memory
+    }
+
+    pub fn is_absent(&self, offset: u64) -> bool {
+        self.absent.get(position(offset))
+    }
+
+    pub fn lacks_any(&self, pages: Range<u64>) -> bool {
+        pages_of(pages).any(|offset| self.is_absent(offset))
+    }
+
+    pub fn is_filled(&self, offset: u64) -> bool {
+        self.filled.get(position(offset))
+    }
+
+    pub fn filled_pages(&self) -> usize {
+        self.filled.count()
+    }
+
+    fn set(&mut self, pages: Range<u64>, is_absent: impl Fn(usize) -> bool, is_filled: bool) {
+        for page in pages_of(pages).map(position) {
+            self.absent.set(page, is_absent(page));
+            self.filled.set(page, is_filled);
+        }
+    }
+
+    pub fn note_filled(&mut self, pages: Range<u64>) {
+        self.set(pages, |_| false, true);
+    }
+
+    /// They are holes, and zeros are their right bytes.
+    pub fn note_zeroed(&mut self, pages: Range<u64>) {
+        self.set(pages, |_| false, false);
+    }
+
+    /// They are holes, and the image holds some of them.
+    pub fn note_only_in_image(&mut self, pages: Range<u64>, held: Bitmap) {
+        debug_assert!(!self.is_own_memory);
+        self.set(pages, |page| held.get(page), false);
+    }
+
+    /// Every absent page has been brought. Gives how many there were.
+    pub fn note_complete(&mut self) -> usize {
+        let absent = std::mem::take(&mut self.absent);
+        absent.set_runs().flatten().for_each(|page| self.filled.set(page, true));
+        absent.count()
     }
 }
 
@@ -74,6 +128,10 @@ impl Live {
             unused: OVERLAYS.end,
             erased: channel(),
         })
+    }
+
+    pub fn memory(&self) -> &SharedMemory {
+        &self.memory
     }
 
     pub fn len(&self) -> usize {
@@ -90,7 +148,7 @@ impl Live {
 
     /// Where a page is in the memfd, unless only the image has it.
     pub fn place(&self, object: ObjectId, offset: u64) -> Option<u64> {
-        self.get(object, offset).filter(|it| !it.absent.get(position(offset))).map(|it| it.place(offset))
+        self.get(object, offset).filter(|it| !it.is_absent(offset)).map(|it| it.place(offset))
     }
 
     /// As `place`, if none of the granule's pages is absent.
@@ -113,12 +171,12 @@ impl Live {
         Ok(self.granules.get_mut(&(object, start)).expect("it is there"))
     }
 
-    /// Adds a granule that is all holes, and gives its slot. The caller fills it.
-    pub fn adopt(&mut self, object: ObjectId, start: u64) -> Result<u64, Error> {
-        let slot = self.take_slot()?;
-        self.granules
-            .insert((object, start), Granule { is_adopted: true, ..Granule::new(slot, Bitmap::default()) });
-        Ok(slot)
+    /// Adds a granule of a space's own memory. It is all holes, and the caller fills it.
+    pub fn add_own(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
+        let granule = Granule { is_own_memory: true, ..Granule::new(self.take_slot()?, Bitmap::default()) };
+        let old = self.granules.insert((object, start), granule);
+        debug_assert!(old.is_none());
+        Ok(())
     }
 
     fn take_slot(&mut self) -> Result<u64, Error> {
@@ -162,6 +220,18 @@ impl Live {
     /// The first granule with this name or a later one.
     pub fn first_from(&self, name: GranuleName) -> Option<GranuleName> {
         self.granules.range(name..).next().map(|(name, _)| *name)
+    }
+
+    pub fn check_invariants(&self) {
+        for (name, granule) in &self.granules {
+            assert!(granule.absent.set_runs().flatten().all(|page| !granule.filled.get(page)), "{name:x?}");
+            assert!(!granule.is_own_memory || granule.absent.is_empty(), "{name:x?}");
+        }
+        let mut slots =
+            Vec::from_iter(self.granules.values().map(|it| it.slot).chain(self.free.iter().copied()));
+        slots.sort_unstable();
+        assert!(slots.is_sorted_by(|slot, next| slot + GRANULE <= *next));
+        assert!(slots.iter().all(|slot| (OVERLAYS.end..self.unused).contains(slot)));
     }
 
     /// Frees granules that nothing maps any more.

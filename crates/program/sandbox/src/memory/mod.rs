@@ -1,165 +1,110 @@
 //! The program's memory: the kernel's objects, as the image holds them and as host processes map them.
 //!
-//! A host process reaches them through `windows`, which are opened when it faults (`paging`). Its own memory is a
-//! `private` mapping of the image, and what it may share with others is `live` pages, as is what it writes much
-//! (`adopting`). It never writes the image: at a cut, the pages that it has written are compared with that (`tracking`).
+//! A host process gets its mappings when it faults. Its own memory is a private mapping of the image, where the host
+//! makes a *private copy* of each page that is written. What it may share with others is *live* pages, and so is what
+//! it writes much. It never writes the image: at a cut, the pages that it has written are compared with that.
+//!
+//! Five parts own the state, each with its invariants: `mappings`, `live`, `dirty`, `accounting` and `policy`. The other
+//! modules are the mechanism, which calls the host and keeps those parts in step:
+//!
+//! | When | Modules |
+//! |---|---|
+//! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages` |
+//! | the kernel asks | `objects`, `unmapping` |
+//! | a cut | `collecting`, with `protecting` and `comparing`; `scrub`; `moving`; `footprints` |
+//! | a process changes hands | `caching`; `warm` |
 
-mod adopting;
+mod accounting;
 mod blob_pages;
+mod caching;
+mod collecting;
 mod comparing;
+mod dirty;
+mod faults;
 mod footprints;
-mod hot_pages;
-mod leftovers;
 mod live;
-mod narrowing;
+mod live_faults;
+mod mappings;
+mod moving;
 mod objects;
-mod opening;
-mod page_set;
-mod paging;
-mod private;
+mod policy;
+mod private_faults;
 mod protecting;
-mod runs;
 mod scrub;
-mod tracking;
+mod unmapping;
 mod warm;
-mod warming;
-mod windows;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::os::fd::AsFd;
 
 use abi::USER_TOP;
-use image::Image;
+use image::{Image, PAGE};
 use kernel::{Mapping, SpaceId};
-use platform::{CarrierId, LentFile, Platform, ProcessId};
+use platform::{LentFile, Platform, ProcessId};
 use runtime::protocol::Writes;
-use rustc_hash::{FxHashMap, FxHashSet};
-use state::ObjectId;
+use state::Moment;
 
-use self::adopting::{Adoptions, Heat};
+use self::accounting::Accounting;
 use self::blob_pages::BlobPages;
+use self::comparing::Occasion;
+use self::dirty::DirtyTracker;
 pub(crate) use self::footprints::Footprint;
 use self::footprints::Survey;
-use self::hot_pages::HotPages;
-use self::leftovers::Leftovers;
-use self::live::{GranuleName, Live};
-use self::page_set::PageSet;
-use self::paging::Sweeps;
+use self::live::Live;
+use self::mappings::{Cache, Kind, Mappings};
+#[cfg(feature = "test-hooks")]
+pub use self::policy::hooks::draw_memory_plans;
+use self::policy::{FaultPolicy, Stats};
 pub use self::warm::EmptySandbox;
-use self::windows::Windows;
 use crate::Error;
 
 const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
-
-/// An address space that has a host process.
-struct Space {
-    process: ProcessId,
-    /// Since the last survey.
-    has_run: bool,
-    /// The pages that may have been written since the last cut, and how many more whose addresses were lost.
-    suspects: PageSet,
-    lost: u64,
-    hot: HotPages,
-    heat: Heat,
-    /// At most how much its drafts take that the image doesn't count.
-    uncharged: u64,
-    trail: narrowing::Trail,
-}
 
 pub(crate) struct Memory {
     // Before the image, so that the processes are killed first.
     pub platform: Platform,
     pub image: Image,
-    /// What the image's pages may take.
-    pub page_limit: u64,
-    /// How much a thread may be able to write without a fault, which an epoch must have room for.
-    pub most_unwatched: u64,
+    mappings: Mappings,
     live: Live,
-    windows: Windows,
-    /// What lies beneath [narrow windows](narrowing), and between them.
-    blanks: Windows,
-    spaces: FxHashMap<SpaceId, Space>,
-    space_in: FxHashMap<ProcessId, SpaceId>,
-    /// Of processes that have no space.
-    leftovers: FxHashMap<ProcessId, Leftovers>,
+    blob_pages: BlobPages,
+    dirty: DirtyTracker,
+    accounting: Accounting,
+    policy: FaultPolicy,
     survey: Survey,
-
-    /// While this is so, what is shipped need not be patched into the image yet.
-    is_collecting: bool,
-    /// The carriers that have run since the last cut.
-    stirred: FxHashSet<CarrierId>,
-    to_glance_at: VecDeque<CarrierId>,
-    /// Live pages that may differ from the image, though no window may show that.
-    dirty: BTreeSet<(ObjectId, u64)>,
-    /// How many suspects there are in all, and how many of them the image has been charged for.
-    suspects: u64,
-    charged_suspects: u64,
-    /// The spaces whose pages were charged while the service was past its limit, and for how much.
-    over_limit: FxHashMap<SpaceId, u64>,
-
-    adoptions: Adoptions,
-    sweeps: Sweeps,
-    cold_faults: warming::ColdFaults,
-    pace: narrowing::Pace,
-    sparse_slots: private::SparseSlots,
-    /// Whether live pages have ever been evicted for lack of room.
-    has_overflowed: bool,
-    /// Of all spaces together.
-    uncharged: u64,
-    /// At most how much the live pages have grown since they were last measured.
-    unmeasured: u64,
-    /// Granules are evicted, and scrubbed, in turn.
-    next_to_evict: GranuleName,
     next_to_scrub: scrub::Cursor,
-    free_overlays: Vec<u64>,
-    overlays_made: u64,
     lent_live: Option<LentFile>,
     lent_image: Option<LentFile>,
-    blob_pages: BlobPages,
-    buffer: Vec<u8>,
+}
+
+/// For the policy, which has no clock.
+fn now() -> Moment {
+    Moment(platform::host_clock())
+}
+
+fn pages_of(range: Range<u64>) -> impl Iterator<Item = u64> + Clone {
+    range.step_by(PAGE as usize)
 }
 
 impl Memory {
     pub fn new(empty: EmptySandbox, image: Image, page_limit: u64) -> Self {
         let EmptySandbox { platform, live, blob_pages, lent_image, warm, .. } = empty;
+        let mut mappings = Mappings::default();
+        for process in warm.into_values() {
+            mappings.set_cache(process.id, Cache { mappings: process.mapped, is_unused: true });
+        }
         Self {
             platform,
             image,
-            page_limit,
-            most_unwatched: u64::MAX,
+            mappings,
             live,
-            windows: Windows::default(),
-            blanks: Windows::default(),
-            spaces: FxHashMap::default(),
-            space_in: FxHashMap::default(),
-            leftovers: warm
-                .into_values()
-                .map(|it| (it.id, Leftovers { all: it.mapped, are_new: true }))
-                .collect(),
+            blob_pages,
+            dirty: DirtyTracker::new(),
+            accounting: Accounting::new(page_limit),
+            policy: FaultPolicy::new(),
             survey: Survey::default(),
-            is_collecting: false,
-            stirred: FxHashSet::default(),
-            to_glance_at: VecDeque::new(),
-            dirty: BTreeSet::new(),
-            suspects: 0,
-            charged_suspects: 0,
-            over_limit: FxHashMap::default(),
-            adoptions: Adoptions::default(),
-            sweeps: Sweeps::default(),
-            cold_faults: Default::default(),
-            pace: Default::default(),
-            sparse_slots: private::SparseSlots::Unmapped,
-            has_overflowed: false,
-            uncharged: 0,
-            unmeasured: 0,
-            next_to_evict: (ObjectId(0), 0),
             next_to_scrub: scrub::START,
-            free_overlays: Vec::new(),
-            overlays_made: 0,
             lent_live: None,
             lent_image: lent_image.map(|(file, _)| file),
-            blob_pages,
-            buffer: Vec::new(),
         }
     }
 
@@ -167,7 +112,10 @@ impl Memory {
     /// The checked copies of base files stay, since they never change.
     pub fn clear(mut self) -> Result<(EmptySandbox, Image), Error> {
         self.platform.clear()?;
-        self.take_back_files()?;
+        self.blob_pages.take_back(&mut self.platform)?;
+        for file in [self.lent_live, self.lent_image].into_iter().flatten() {
+            self.platform.take_back(file)?;
+        }
         Ok((EmptySandbox::of(self.platform, self.blob_pages)?, self.image))
     }
 
@@ -182,68 +130,101 @@ impl Memory {
         image
     }
 
-    /// Gives a space a process that has none. What is left over there may be of use for some `mappings`.
-    pub fn bind(&mut self, process: ProcessId, space: SpaceId, mappings: &[Mapping]) -> Result<(), Error> {
-        if self.space_in.insert(process, space).is_some() || self.spaces.contains_key(&space) {
-            return Err(Error::lie("it bound a space or a process twice"));
-        }
-        self.spaces.insert(
-            space,
-            Space {
-                process,
-                has_run: false,
-                suspects: PageSet::default(),
-                lost: 0,
-                hot: HotPages::default(),
-                heat: Heat::default(),
-                uncharged: 0,
-                trail: Default::default(),
-            },
-        );
-        self.take_leftovers(process, space, mappings)
+    /// What the image's pages may take.
+    pub fn set_page_limit(&mut self, bytes: u64) {
+        self.accounting.set_page_limit(bytes);
+    }
+
+    /// How much a thread may be able to write without a fault, which an epoch must have room for.
+    pub fn set_most_unwatched(&mut self, bytes: u64) {
+        self.dirty.set_most_unwatched(bytes);
+    }
+
+    /// Gives a space a process that has none. What is cached there may be of use for some of its `areas`.
+    pub fn bind(&mut self, process: ProcessId, space: SpaceId, areas: &[Mapping]) -> Result<(), Error> {
+        let cache = self.mappings.bind(process, space)?;
+        self.dirty.add_space(space);
+        self.reuse_cache(space, cache, areas)
     }
 
     /// Takes a space's process from it. One that `is_spent` will be destroyed, and need not be emptied.
     pub fn unbind(&mut self, space: SpaceId, is_spent: bool, writes: Writes) -> Result<(), Error> {
         if writes == Writes::Kept {
-            self.collect_from(space)?;
+            self.collect_from(space, Occasion::BetweenCuts)?;
         }
         if is_spent {
-            self.forget_windows(space, EVERYWHERE)?
+            self.forget_mappings(space, EVERYWHERE)?
         } else {
-            self.leave_windows(space)?
+            self.cache_mappings(space)?
         }
-        if let Some(Space { process, suspects, lost, uncharged, .. }) = self.spaces.remove(&space) {
-            self.uncharged -= uncharged;
-            self.space_in.remove(&process);
-            self.suspects -= suspects.len() + lost;
-        }
+        self.mappings.unbind(space);
+        self.dirty.remove_space(space);
+        self.accounting.clear_uncharged(space);
+        self.policy.forget(space);
+        self.survey.forget(space);
         Ok(())
     }
 
     pub fn remove_process(&mut self, process: ProcessId) -> Result<(), Error> {
-        if self.space_in.contains_key(&process) {
+        if self.mappings.space_in(process).is_some() {
             return Err(Error::lie("it ended a process that is in use"));
         }
-        self.leftovers.remove(&process);
+        self.mappings.take_cache(process);
         Ok(self.platform.destroy_process(process)?)
     }
 
     /// The space whose process has exited or crashed by itself.
     pub fn wrecked_space(&self) -> Option<SpaceId> {
-        self.space_in.get(&self.platform.wrecked?).copied()
+        self.mappings.space_in(self.platform.wrecked?)
     }
 
-    fn process_of(&self, space: SpaceId) -> Result<ProcessId, Error> {
-        Ok(self.spaces.get(&space).ok_or(Error::lie("it named a space that has no process"))?.process)
+    fn stats(&self) -> Stats<'_> {
+        let Self { image, live, mappings, accounting, .. } = self;
+        Stats { image, live, mappings, accounting, tracking: self.platform.tracking() }
     }
 
-    fn take_back_files(&mut self) -> Result<(), Error> {
-        for file in
-            [self.blob_pages.lent.take(), self.lent_live.take(), self.lent_image.take()].into_iter().flatten()
-        {
-            self.platform.take_back(file)?;
+    fn ask_policy<T>(&mut self, ask: impl FnOnce(&mut FaultPolicy, &Stats) -> T) -> T {
+        let Self { image, live, mappings, accounting, policy, platform, .. } = self;
+        ask(policy, &Stats { image, live, mappings, accounting, tracking: platform.tracking() })
+    }
+
+    fn lent_live(&mut self) -> Result<LentFile, Error> {
+        match self.lent_live {
+            Some(file) => Ok(file),
+            None => Ok(*self.lent_live.insert(self.platform.lend(self.live.memory().as_fd())?)),
         }
-        Ok(())
+    }
+
+    fn lent_image(&mut self) -> Result<LentFile, Error> {
+        if let Some(file) = self.lent_image {
+            return Ok(file);
+        }
+        let file = self.image.pages_file().map_err(image::Error::from)?;
+        Ok(*self.lent_image.insert(self.platform.lend(file.as_fd())?))
+    }
+
+    /// It looks at every mapping, so only tests can afford it at each cut. A kernel that lies can break what is
+    /// checked here between the parts, which then harms only its own service.
+    fn check_invariants(&self) {
+        self.mappings.check_invariants();
+        self.live.check_invariants();
+        self.dirty.check_invariants(&self.mappings);
+        self.accounting.check_invariants(&self.mappings);
+        for (space, mapping) in self.mappings.all() {
+            let range = &mapping.range;
+            match mapping.kind {
+                Kind::Private(object, _) => {
+                    assert_eq!(object, space.object());
+                    assert!(self.live.get(object, range.start).is_none(), "{range:x?} is private and live");
+                }
+                Kind::Live { object, offset, traps_holes } => {
+                    let granule = self.live.get(object, offset).expect("what is mapped is live");
+                    let lacks_pages = granule.lacks_any(offset..offset + (range.end - range.start));
+                    assert!(traps_holes || !lacks_pages, "{range:x?} would show zeros for absent pages");
+                    assert!(object != space.object() || granule.is_own_memory() && offset == range.start);
+                }
+                Kind::Blob | Kind::Overlay(_) => {}
+            }
+        }
     }
 }

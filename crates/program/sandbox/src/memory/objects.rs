@@ -7,9 +7,10 @@ use kernel::SpaceId;
 use platform::Tracking;
 use state::ObjectId;
 
-use super::Memory;
-use super::live::{granule_start, position};
-use super::windows::Window;
+use super::comparing::Occasion;
+use super::live::granule_start;
+use super::mappings::{Beneath, HostMapping, Kind, runs_of};
+use super::{Memory, pages_of};
 use crate::Error;
 
 const ALL: Range<u64> = 0..OBJECT_LIMIT;
@@ -20,7 +21,7 @@ enum Place {
     Image,
     /// At this offset in their memfd.
     Live(u64),
-    /// In a window that may have drafts.
+    /// In a private mapping that may have copies.
     Process,
 }
 
@@ -33,7 +34,7 @@ impl Place {
 impl Memory {
     /// No thread that can write the original is running.
     pub fn clone_object(&mut self, original: ObjectId, copy: ObjectId) -> Result<(), Error> {
-        self.collect_from(SpaceId::owning(original))?;
+        self.collect_from(SpaceId::owning(original), Occasion::BetweenCuts)?;
         self.collect_dirty(original, ALL)?;
         Ok(self.image.clone_object(original, copy)?)
     }
@@ -47,13 +48,13 @@ impl Memory {
 
     pub fn drop_object(&mut self, object: ObjectId) -> Result<(), Error> {
         self.discard_live(object, ALL)?;
-        self.over_limit.remove(&SpaceId::owning(object));
+        self.accounting.forget_blame(SpaceId::owning(object));
         Ok(self.image.drop_object(object)?)
     }
 
     pub fn zero(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
         let within = bytes.start.min(OBJECT_LIMIT)..bytes.end.min(OBJECT_LIMIT);
-        self.discard_drafts(object, &within)?;
+        self.discard_private_copies(object, &within)?;
         self.discard_live(object, within)?;
         Ok(self.image.zero(object, bytes)?)
     }
@@ -63,14 +64,14 @@ impl Memory {
             from.end.checked_sub(from.start).filter(|_| from.end <= OBJECT_LIMIT && to <= OBJECT_LIMIT);
         let onto = to..to + length.ok_or(image::Error::BadRange)?;
         let is_mapped = |range: &Range<u64>| {
-            self.windows.showing(object, range.clone()).next().is_some()
-                || !self.windows_within(SpaceId::owning(object), range, Window::is_private).is_empty()
+            self.mappings.showing(object, range.clone()).next().is_some()
+                || !self.mappings.within(SpaceId::owning(object), range, HostMapping::is_private).is_empty()
         };
         if is_mapped(&from) || is_mapped(&onto) {
             return Err(Error::lie("it moved pages that are mapped"));
         }
         for part in self.live.overlapping(object, &onto) {
-            if self.live.get(object, part.start).is_some_and(|granule| granule.is_adopted) {
+            if self.live.get(object, part.start).is_some_and(|granule| granule.is_own_memory()) {
                 self.evict(object, part.start)?;
             }
         }
@@ -80,10 +81,7 @@ impl Memory {
         self.discard_live(object, onto.clone())?;
         for part in self.live.overlapping(object, &onto) {
             let held = self.image.pages_held(object, granule_start(part.start));
-            let granule = self.live.get_mut(object, part.start).expect("it was just found");
-            part.step_by(PAGE as usize)
-                .map(position)
-                .for_each(|page| granule.absent.set(page, held.get(page)));
+            self.live.get_mut(object, part.start).expect("it was just found").note_only_in_image(part, held);
         }
         Ok(())
     }
@@ -92,10 +90,10 @@ impl Memory {
         for (place, at, part) in self.runs(object, offset, into.len())? {
             match place {
                 Place::Image => self.image.read(object, at, &mut into[part])?,
-                Place::Live(place) => self.live.memory.read_sparse(place, &mut into[part])?,
+                Place::Live(place) => self.live.memory().read_sparse(place, &mut into[part])?,
                 Place::Process => {
                     let (process, range) =
-                        (self.process_of(SpaceId::owning(object))?, at..at + part.len() as u64);
+                        (self.mappings.process_of(SpaceId::owning(object))?, at..at + part.len() as u64);
                     self.platform.read_memory(process, std::slice::from_ref(&range), &mut into[part])?;
                 }
             }
@@ -108,17 +106,15 @@ impl Memory {
             let (space, range) = (SpaceId::owning(object), at..at + part.len() as u64);
             match place {
                 Place::Image => {
-                    let read_only = self.windows_within(space, &range, Window::is_private);
-                    read_only.into_iter().try_for_each(|window| self.unmap(space, window.range))?;
+                    let read_only = self.mappings.within(space, &range, HostMapping::is_private);
+                    read_only.into_iter().try_for_each(|mapping| self.unmap(space, mapping.range))?;
                     self.image.write(object, at, &bytes[part])?;
                 }
                 Place::Live(place) => {
-                    self.dirty.extend(
-                        (at - at % PAGE..range.end).step_by(PAGE as usize).map(|page| (object, page)),
-                    );
-                    self.live.memory.write_unmapped(place, &bytes[part])?;
+                    self.dirty.mark_dirty(pages_of(at - at % PAGE..range.end).map(|page| (object, page)));
+                    self.live.memory().write_unmapped(place, &bytes[part])?;
                 }
-                Place::Process => self.write_drafts(space, at, &bytes[part])?,
+                Place::Process => self.write_private_copies(space, at, &bytes[part])?,
             }
         }
         Ok(())
@@ -138,8 +134,8 @@ impl Memory {
         let mut runs: Vec<(Place, u64, Range<usize>)> = Vec::new();
         for page in (offset - offset % PAGE..end).step_by(PAGE as usize) {
             let (at, until) = (page.max(offset), (end.min(page + PAGE) - offset) as usize);
-            let place = match self.windows.at(SpaceId::owning(object), page) {
-                Some(window) if window.may_have_drafts() => Place::Process,
+            let place = match self.mappings.at(SpaceId::owning(object), page) {
+                Some(mapping) if mapping.is_private_and_writable() => Place::Process,
                 _ => self.live.place(object, at).map_or(Place::Image, Place::Live),
             };
             match runs.last_mut() {
@@ -154,13 +150,11 @@ impl Memory {
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
         let id = SpaceId::owning(object);
         let is_new = |&page: &u64| {
-            self.windows.at(id, page).and_then(|window| window.writable_page(page)) == Some((object, page))
+            self.mappings.at(id, page).and_then(|mapping| mapping.writable_page(page)) == Some((object, page))
                 && !self.image.holds_page(object, page)
         };
-        let new = self
-            .spaces
-            .get(&id)
-            .map_or(0, |space| space.suspects.iter().filter(is_new).count() as u64 + space.lost);
+        let (suspects, lost) = self.dirty.suspects_of(id);
+        let new = suspects.filter(is_new).count() as u64 + lost;
         self.image.object_bytes(object) + new * PAGE
     }
 
@@ -171,38 +165,62 @@ impl Memory {
         if self.image.is_file(object) {
             return Ok(true);
         }
-        let uncharged = self.suspects.saturating_sub(self.charged_suspects) + self.dirty.len() as u64;
-        if self.image.touched_bytes() + (uncharged + 2) * PAGE + length <= self.page_limit {
+        let limit = self.accounting.page_limit();
+        if self.image.touched_bytes() + self.dirty.uncharged_bytes() + 2 * PAGE + length <= limit {
             return Ok(true);
         }
         self.charge_suspects()?;
-        let room = self.page_limit.saturating_sub(self.image.touched_bytes());
+        let room = limit.saturating_sub(self.image.touched_bytes());
         Ok(self.image.growth_from_writing(object, bytes) <= room)
+    }
+
+    /// For the kernel, in writable private mappings. The program may be writing the same pages.
+    fn write_private_copies(&mut self, space: SpaceId, address: u64, bytes: &[u8]) -> Result<(), Error> {
+        let process = self.mappings.process_of(space)?;
+        let pages = address - address % PAGE..(address + bytes.len() as u64).next_multiple_of(PAGE);
+        if self.platform.tracking() == Tracking::Trapped {
+            for mapping in self.mappings.within(space, &pages, HostMapping::is_private_and_writable) {
+                self.platform.set_protected(process, mapping.range, false)?;
+            }
+        }
+        self.dirty.suspect(space, pages_of(pages));
+        Ok(self.platform.write_memory(process, address, bytes)?)
+    }
+
+    /// Has a space's threads see zeros in a range, once the image does.
+    fn discard_private_copies(&mut self, object: ObjectId, range: &Range<u64>) -> Result<(), Error> {
+        let space = SpaceId::owning(object);
+        let mappings = self.mappings.within(space, range, HostMapping::is_private);
+        // Programs free and reuse such pages all the time, and need not pay for a new mapping.
+        let can_stay = |mapping: &HostMapping| matches!(mapping.kind, Kind::Private(_, Beneath::Zeros));
+        if !mappings.is_empty() && !(range.start | range.end).is_multiple_of(PAGE) {
+            Err(Error::lie("it zeroed part of a private page"))
+        } else if self.platform.tracking() == Tracking::Logged && mappings.iter().all(can_stay) {
+            runs_of(&mappings)
+                .try_for_each(|run| Ok(self.platform.discard(self.mappings.process_of(space)?, &run)?))
+        } else {
+            runs_of(&mappings).try_for_each(|run| self.unmap(space, run))
+        }
     }
 
     /// Zeroes the live pages of a range, and forgets that they were written.
     fn discard_live(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
         let whole_pages =
             |bytes: &Range<u64>| bytes.start.next_multiple_of(PAGE)..bytes.end - bytes.end % PAGE;
-        let pages = whole_pages(&bytes);
-        if !pages.is_empty() {
-            self.dirty.extract_if((object, pages.start)..(object, pages.end), |_| true).for_each(drop);
-        }
+        self.dirty.take_dirty(object, whole_pages(&bytes));
         let mut unmapped = Vec::new();
         for part in self.live.overlapping(object, &bytes) {
             let start = granule_start(part.start);
-            if part.end - part.start == GRANULE && self.windows.showing(object, part.clone()).next().is_none()
+            if part.end - part.start == GRANULE
+                && self.mappings.showing(object, part.clone()).next().is_none()
             {
                 unmapped.push((object, start));
                 continue;
             }
             let granule = self.live.get_mut(object, start).expect("it was just found");
-            for page in whole_pages(&part).step_by(PAGE as usize).map(position) {
-                granule.absent.set(page, false);
-                granule.filled.set(page, false);
-            }
+            granule.note_zeroed(whole_pages(&part));
             let place = granule.place(part.start);
-            self.live.memory.erase(place..place + (part.end - part.start))?;
+            self.live.memory().erase(place..place + (part.end - part.start))?;
             if self.platform.tracking() == Tracking::Trapped {
                 self.protect_holes(object, whole_pages(&part))?;
             }
@@ -212,9 +230,9 @@ impl Memory {
 
     /// Linux may forget that a page is protected when it becomes a hole.
     fn protect_holes(&mut self, object: ObjectId, pages: Range<u64>) -> Result<(), Error> {
-        for (space, addresses) in self.windows.showing(object, pages).collect::<Vec<_>>() {
-            if self.windows.at(space, addresses.start).is_some_and(|window| window.is_writable) {
-                self.platform.set_protected(self.process_of(space)?, addresses, true)?;
+        for (space, addresses) in self.mappings.showing(object, pages).collect::<Vec<_>>() {
+            if self.mappings.is_writable(space, addresses.start) {
+                self.platform.set_protected(self.mappings.process_of(space)?, addresses, true)?;
             }
         }
         Ok(())

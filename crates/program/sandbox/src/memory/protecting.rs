@@ -8,9 +8,9 @@ use kernel::SpaceId;
 use platform::{CROWD, GAP_IN_A_CROWD, ProcessId};
 
 use super::Memory;
-use super::hot_pages::HotPages;
-use super::live::{Granule, position};
-use super::windows::Window;
+use super::dirty::HotPages;
+use super::live::Granule;
+use super::mappings::HostMapping;
 use crate::Error;
 
 /// Scanning across a gap of this size costs about as much as starting another scan.
@@ -42,26 +42,26 @@ impl Memory {
         }
         let surely_written = self.take_surely_written(id, &mut scattered);
         to_scan.extend(scattered.chunk_by(within(WIDEST_GAP)).map(span));
-        Ok((self.scan(self.process_of(id)?, to_scan.into_iter())?, surely_written))
+        Ok((self.scan(self.mappings.process_of(id)?, to_scan.into_iter())?, surely_written))
     }
 
     /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
-    /// faults for a read just once in each window's life, and comparing it in vain costs no more than the scan.
+    /// faults for a read just once in each mapping's life, and comparing it in vain costs no more than the scan.
     fn take_surely_written(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
-        let mut last: Option<(&Window, Option<&Granule>)> = None;
+        let mut last: Option<(&HostMapping, Option<&Granule>)> = None;
         let is_written = |&mut page: &mut u64| {
-            if last.is_none_or(|(window, _)| !window.range.contains(&page)) {
-                last = self.windows.at(id, page).map(|window| {
-                    let is_own = window.writable_page(page) == Some((id.object(), page));
-                    (window, is_own.then(|| self.live.get(id.object(), page)).flatten())
+            if last.is_none_or(|(mapping, _)| !mapping.range.contains(&page)) {
+                last = self.mappings.at(id, page).map(|mapping| {
+                    let is_own = mapping.writable_page(page) == Some((id.object(), page));
+                    (mapping, is_own.then(|| self.live.get(id.object(), page)).flatten())
                 });
             }
-            last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.filled.get(position(page)))
+            last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.is_filled(page))
         };
         suspects.extract_if(.., is_written).collect()
     }
 
-    /// For rising pages in windows that can be written.
+    /// For rising pages in mappings that can be written.
     pub(super) fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
         self.protect_during(process, pages, |_| Ok(()))
     }

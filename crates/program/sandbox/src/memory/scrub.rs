@@ -48,7 +48,7 @@ impl Memory {
             return Ok((0, Cursor::Private(SpaceId(0), 0)));
         };
         let (object, from) = from.max(name);
-        let slot = self.live.get(object, from).expect("it was just found").slot;
+        let slot = self.live.get(object, from).expect("it was just found").place(name.1);
         let (in_image, mut data) = (self.image.pages_held(object, name.1), 0);
         let (mut differences, mut live) = (0, [0; PAGE as usize]);
         for offset in (from..name.1 + GRANULE).step_by(PAGE as usize) {
@@ -58,7 +58,7 @@ impl Memory {
             // A hole can differ only from a page that the image holds.
             let place = slot + offset % GRANULE;
             if !in_image.get(position(offset)) {
-                data = if data < place { self.live.memory.next_data(place)? } else { data };
+                data = if data < place { self.live.memory().next_data(place)? } else { data };
                 if data > place {
                     continue;
                 }
@@ -71,15 +71,15 @@ impl Memory {
         Ok((differences, Cursor::Live(object, name.1 + GRANULE)))
     }
 
-    /// Compares at most the rest of a window. Gives nothing after the last.
+    /// Compares at most the rest of a mapping. Gives nothing after the last.
     fn scrub_private(
         &mut self,
         from: (SpaceId, u64),
         budget: &mut u64,
     ) -> Result<Option<(u64, Cursor)>, Error> {
-        let Some((space, window)) = self.windows.next_private(from) else { return Ok(None) };
-        let (object, range) = (space.object(), from.max((space, window.range.start)).1..window.range.end);
-        let process = self.process_of(space)?;
+        let Some((space, mapping)) = self.mappings.next_private(from) else { return Ok(None) };
+        let (object, range) = (space.object(), from.max((space, mapping.range.start)).1..mapping.range.end);
+        let process = self.mappings.process_of(space)?;
         let present = self.platform.present_pages(process, range.clone())?;
         let pages = range.clone().step_by(PAGE as usize).zip(present);
         // Reading a hole could fill it.
@@ -106,7 +106,7 @@ impl Memory {
         let differs = *bytes != held && self.ship_page(object, offset, bytes)?;
         // Whatever wrote it may have left it, and others, unprotected.
         if differs && self.platform.tracking() == Tracking::Logged {
-            self.suspect_everything();
+            self.dirty.suspect_everything();
         }
         Ok(differs.into())
     }

@@ -2,7 +2,7 @@
 //!
 //! Each is mapped as a [footprint](super::footprints) says. No thread runs there, so it has no page of its own: its
 //! mappings show the image's memory as the backup changes it, or zeros, or base files. What can become stale is only
-//! where they are, and they are therefore taken over as [leftovers](super::leftovers).
+//! where they are, and they are therefore taken over as [cached mappings](super::caching).
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -19,16 +19,16 @@ use runtime::protocol::WarmProcess;
 
 use super::blob_pages::BlobPages;
 use super::footprints::Footprint;
-use super::leftovers::Leftover;
 use super::live::Live;
+use super::mappings::CachedMapping;
 use crate::Error;
 use crate::base::BaseFiles;
 
 /// Each takes up to a page of the host's page tables.
-const MOST_WINDOWS: usize = 128_000;
+const MOST_MAPPINGS: usize = 128_000;
 const MOST_CODE: u64 = 64 << 20;
 /// A promotion waits for the step under way.
-const WINDOWS_IN_A_STEP: usize = 16;
+const MAPPINGS_IN_A_STEP: usize = 16;
 
 pub struct EmptySandbox {
     pub(crate) platform: Platform,
@@ -42,7 +42,7 @@ pub struct EmptySandbox {
 pub(super) struct Warm {
     pub id: ProcessId,
     /// In the order of their addresses.
-    pub mapped: Vec<Leftover>,
+    pub mapped: Vec<CachedMapping>,
     patched: Vec<u64>,
     /// How much of the kernel's heap is in its page tables.
     heap: u64,
@@ -52,9 +52,9 @@ fn inode_of(file: &File) -> Result<u64, image::Error> {
     Ok(file.metadata()?.ino())
 }
 
-fn is_among(all: &[Leftover], window: &Leftover) -> bool {
-    all.binary_search_by_key(&window.range.start, |it| it.range.start)
-        .is_ok_and(|place| all[place] == *window)
+fn is_among(all: &[CachedMapping], mapping: &CachedMapping) -> bool {
+    all.binary_search_by_key(&mapping.range.start, |it| it.range.start)
+        .is_ok_and(|place| all[place] == *mapping)
 }
 
 impl EmptySandbox {
@@ -130,7 +130,7 @@ impl EmptySandbox {
         if self.platform.carriers_of(id).count() < wanted.carriers {
             return Ok(self.platform.add_carrier(id).map(|_| false)?);
         }
-        let stale = warm.mapped.extract_if(.., |it| !is_among(&wanted.windows, it)).take(WINDOWS_IN_A_STEP);
+        let stale = warm.mapped.extract_if(.., |it| !is_among(&wanted.mappings, it)).take(MAPPINGS_IN_A_STEP);
         let stale = Vec::from_iter(stale);
         if !stale.is_empty() {
             return Ok(stale
@@ -141,19 +141,22 @@ impl EmptySandbox {
 
         let takes_private = self.platform.tracking() == Tracking::Logged;
         let is_missing =
-            |it: &&Leftover| (takes_private || !it.origin.is_private()) && !is_among(&warm.mapped, it);
-        let missing = Vec::from_iter(wanted.windows.iter().filter(is_missing).cloned());
-        let is_one_mapping = |window: &Leftover, next: &Leftover| {
-            (window.range.end, window.origin, window.is_writable)
+            |it: &&CachedMapping| (takes_private || !it.origin.is_private()) && !is_among(&warm.mapped, it);
+        let missing = Vec::from_iter(wanted.mappings.iter().filter(is_missing).cloned());
+        let is_one_mapping = |mapping: &CachedMapping, next: &CachedMapping| {
+            (mapping.range.end, mapping.origin, mapping.is_writable)
                 == (next.range.start, next.origin, next.is_writable)
         };
-        let room = MOST_CODE.saturating_sub(self.blob_pages.filled_bytes);
-        let joined =
-            |run: &[Leftover]| Leftover { range: run[0].range.start..run[run.len() - 1].range.end, ..run[0] };
-        let fits = |Leftover { range, origin, .. }| origin.is_private() || range.end - range.start <= room;
-        let mut runs = missing.chunk_by(is_one_mapping).flat_map(|run| run.chunks(WINDOWS_IN_A_STEP));
+        let room = MOST_CODE.saturating_sub(self.blob_pages.filled_bytes());
+        let joined = |run: &[CachedMapping]| CachedMapping {
+            range: run[0].range.start..run[run.len() - 1].range.end,
+            ..run[0]
+        };
+        let fits =
+            |CachedMapping { range, origin, .. }| origin.is_private() || range.end - range.start <= room;
+        let mut runs = missing.chunk_by(is_one_mapping).flat_map(|run| run.chunks(MAPPINGS_IN_A_STEP));
         let Some(run) = runs.find(|run| fits(joined(run))) else { return Ok(true) };
-        if self.warm.values().map(|it| it.mapped.len()).sum::<usize>() >= MOST_WINDOWS {
+        if self.warm.values().map(|it| it.mapped.len()).sum::<usize>() >= MOST_MAPPINGS {
             return Ok(true);
         }
         self.map(id, joined(run), base)?;
@@ -170,8 +173,8 @@ impl EmptySandbox {
         Ok(())
     }
 
-    fn map(&mut self, id: ProcessId, window: Leftover, base: &mut BaseFiles) -> Result<(), Error> {
-        let Leftover { range, origin, is_writable } = window;
+    fn map(&mut self, id: ProcessId, mapping: CachedMapping, base: &mut BaseFiles) -> Result<(), Error> {
+        let CachedMapping { range, origin, is_writable } = mapping;
         let access = Access { write: is_writable, execute: origin.is_executable };
         let offset = origin.shift.map(|shift| shift.wrapping_add(range.start));
         let Some(blob) = origin.blob else {

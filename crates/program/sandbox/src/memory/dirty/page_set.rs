@@ -27,10 +27,6 @@ impl PageSet {
         self.len
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.len == 0
-    }
-
     /// Says whether the page is new.
     pub fn insert(&mut self, page: u64) -> bool {
         let word = self.words.entry(page / SPAN).or_default();
@@ -70,6 +66,6 @@ mod tests {
         assert_eq!((are_new, set.len()), ([true, true, true, true, false], 4));
         assert!(set.contains(63 * PAGE) && !set.contains(62 * PAGE));
         assert_eq!(set.take(), [0, 63, 64, 1 << 30].map(|page| page * PAGE));
-        assert!(set.is_empty() && set.take().is_empty());
+        assert!(set.len() == 0 && set.take().is_empty());
     }
 }

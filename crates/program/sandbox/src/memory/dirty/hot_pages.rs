@@ -5,11 +5,10 @@
 
 use std::ops::Range;
 
-/// A page opens when it has been written in this many of the last eight epochs, and is watched again at this few.
-const HOT: u32 = 4;
+use crate::memory::policy::Tuning;
+
+/// A page is watched again when this few of the last eight epochs have written it.
 const COLD: u32 = 1;
-/// These don't count towards the size of an epoch.
-const MAX_OPEN: usize = 1024;
 const MAX_REMEMBERED: usize = 4096;
 
 /// A bit for each of the last eight epochs in which a page was written, the latest lowest.
@@ -17,7 +16,7 @@ type History = u8;
 
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
-pub(super) struct HotPages {
+pub struct HotPages {
     most_open: usize,
     /// These lists are in order, so a cut goes through each just once.
     open: Vec<(u64, History)>,
@@ -28,8 +27,14 @@ pub(super) struct HotPages {
 
 impl HotPages {
     /// Opens those of some rising suspects that are often written, and takes all open pages out of the list.
-    pub fn begin_cut(&mut self, suspects: &mut Vec<u64>, most_open: usize, may_open: impl Fn(u64) -> bool) {
-        self.most_open = most_open.min(MAX_OPEN);
+    pub fn begin_cut(
+        &mut self,
+        suspects: &mut Vec<u64>,
+        most_open: usize,
+        tuning: &Tuning,
+        may_open: impl Fn(u64) -> bool,
+    ) {
+        self.most_open = most_open.min(tuning.most_hot_pages);
         std::mem::swap(&mut self.written, &mut self.spare);
         let Self { open, written, spare, .. } = self;
         let mut room = MAX_REMEMBERED.saturating_sub(spare.len());
@@ -51,7 +56,7 @@ impl HotPages {
                 }
             };
             let has_room = open.len() + opened.len() < self.most_open;
-            let opens = history.count_ones() >= HOT && has_room && may_open(page);
+            let opens = history.count_ones() >= tuning.hot_epochs && has_room && may_open(page);
             if opens {
                 opened.push((page, history >> 1))
             } else {
@@ -70,6 +75,11 @@ impl HotPages {
         self.open.partition_point(|(other, _)| *other < page)
     }
 
+    /// Those that are open, in order.
+    pub fn pages(&self) -> impl Iterator<Item = u64> {
+        self.open.iter().map(|(page, _)| *page)
+    }
+
     pub fn is_open(&self, page: u64) -> bool {
         self.has_open_between(page, page + 1)
     }
@@ -80,7 +90,7 @@ impl HotPages {
 
     /// Gives every page that the cut must compare, in order.
     pub fn with_written(&self, written: impl Iterator<Item = u64>) -> Vec<u64> {
-        let mut pages = Vec::from_iter(written.chain(self.open.iter().map(|(page, _)| *page)));
+        let mut pages = Vec::from_iter(written.chain(self.pages()));
         pages.sort();
         pages.dedup();
         pages
@@ -114,7 +124,7 @@ mod tests {
     /// Gives the pages that are compared, of which only those that were written have changed.
     fn cut(hot: &mut HotPages, written: &[u64]) -> Vec<u64> {
         let mut suspects = written.to_vec();
-        hot.begin_cut(&mut suspects, MAX_OPEN, |_| true);
+        hot.begin_cut(&mut suspects, usize::MAX, &Tuning::DEFAULT, |_| true);
         let compared = hot.with_written(suspects.into_iter());
         hot.cool(&Vec::from_iter(compared.iter().map(|page| (*page, written.contains(page)))));
         compared

@@ -1,0 +1,183 @@
+//! Finding the pages that have been written, from fault logs and scans, and bringing the image up to date with them.
+
+use std::ops::Range;
+
+use image::PAGE;
+use kernel::SpaceId;
+use platform::{CarrierId, ProcessId, Tracking, ticks_in_a_signal};
+use state::ObjectId;
+
+use super::comparing::Occasion;
+use super::dirty::{HotPages, Taken};
+use super::mappings::PageName;
+use super::{EVERYWHERE, Memory};
+use crate::Error;
+
+/// How many logs of carriers that have stopped are read at a glance.
+const GLANCED: usize = 16;
+
+impl Memory {
+    /// The carrier may write pages from now until the next cut.
+    pub fn note_running(&mut self, carrier: CarrierId) {
+        if let Some(space) = self.mappings.space_in(carrier.process())
+            && self.dirty.note_running(carrier)
+        {
+            self.survey.note_running(space);
+        }
+    }
+
+    /// At most how much the image would change if it were brought up to date, as of the last look at the logs.
+    pub fn unshipped_bytes(&self) -> u64 {
+        self.dirty.unshipped_bytes()
+    }
+
+    /// Only a cut can tell. A program that is just within its limit must not be cut for every page.
+    pub fn may_be_over_limit(&self) -> bool {
+        const SLACK: u64 = 1 << 20;
+        self.unshipped_bytes()
+            > self.accounting.page_limit().saturating_sub(self.image.touched_bytes()) + SLACK
+    }
+
+    /// While the service is past its memory limit: the space that has done most to take it there.
+    pub fn take_greediest(&mut self) -> Option<SpaceId> {
+        self.accounting.take_greediest(self.image.touched_bytes())
+    }
+
+    /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
+    pub fn glance(&mut self, cpus: usize) {
+        for carrier in self.platform.awake_carriers(cpus) {
+            self.note_running(carrier);
+            self.read_fault_log(carrier);
+        }
+        let glances = self.dirty.carriers_that_ran().len().min(GLANCED);
+        for _ in 0..glances {
+            self.dirty.next_to_glance_at().into_iter().for_each(|carrier| self.read_fault_log(carrier));
+        }
+    }
+
+    pub(super) fn read_fault_logs(&mut self, process: ProcessId) {
+        self.platform.carriers_of(process).for_each(|carrier| self.read_fault_log(carrier));
+    }
+
+    fn read_fault_log(&mut self, carrier: CarrierId) {
+        let Some(space) = self.mappings.space_in(carrier.process()) else { return };
+        let mut suspects = self.dirty.suspects_mut(space);
+        let before = suspects.count();
+        // Faults on code are logged too. All others count: a mapping may have gone since, or may be writable by the
+        // time that the host resolves the fault.
+        let lost = self.platform.read_faults(carrier, |page| {
+            if !self.mappings.is_code(space, page) {
+                suspects.insert(page);
+            }
+        });
+        suspects.add_lost(lost);
+        if suspects.count() > before {
+            self.platform.set_ticks_in_a_signal(carrier, ticks_in_a_signal(self.dirty.most_unwatched()));
+        }
+    }
+
+    /// Ships all that has changed, just before a cut. No thread may be running.
+    /// The image's pages are then of no use until [`patch_shipped`](image::Image::patch_shipped).
+    pub fn collect(&mut self) -> Result<(), Error> {
+        let carriers = self.dirty.take_carriers_that_ran();
+        let mut spaces = Vec::from_iter(carriers.filter_map(|it| self.mappings.space_in(it.process())));
+        spaces.sort_unstable();
+        spaces.dedup();
+        spaces.into_iter().try_for_each(|space| self.collect_from(space, Occasion::Cut))?;
+        // The kernel has written to these, and no thread ran.
+        self.dirty
+            .spaces_with_suspects()
+            .into_iter()
+            .try_for_each(|space| self.collect_from(space, Occasion::Cut))?;
+        self.dirty.note_suspects_charged();
+        let dirty = self.dirty.take_all_dirty();
+        self.ship(dirty, None, Occasion::Cut)?;
+        debug_assert_eq!(self.dirty.unshipped_bytes(), 0);
+        if self.policy.draws_plans() {
+            self.check_invariants();
+        }
+        Ok(())
+    }
+
+    /// Compares what a space's threads have written, and protects those pages again. None of them may be running.
+    pub(super) fn collect_from(&mut self, space: SpaceId, occasion: Occasion) -> Result<(), Error> {
+        let Ok(process) = self.mappings.process_of(space) else { return Ok(()) };
+        self.read_fault_logs(process);
+        let Taken { mut suspects, has_lost_some, mut hot } = self.dirty.take_space(space);
+        let (most_hot, is_writable) =
+            ((self.dirty.most_unwatched() / PAGE) as usize, |page| self.mappings.is_writable(space, page));
+        hot.begin_cut(&mut suspects, most_hot, self.policy.tuning(), is_writable);
+
+        let (scanned, unprotected) = match self.platform.tracking() {
+            Tracking::Trapped => {
+                suspects.retain(|&page| is_writable(page));
+                (Vec::new(), suspects)
+            }
+            Tracking::Logged if self.platform.take_unlogged_faults(process)? || has_lost_some => {
+                (self.scan(process, [EVERYWHERE].into_iter())?, Vec::new())
+            }
+            Tracking::Logged => self.find_written(space, &suspects, &hot)?,
+        };
+
+        let written = hot.with_written(scanned.into_iter().chain(unprotected.iter().copied()));
+        let verdicts = self.protect_during(process, &unprotected, |memory| {
+            memory.ship_written(space, written, &hot, occasion)
+        })?;
+        let cooled = hot.cool(&verdicts);
+        self.dirty.give_back(space, hot);
+        self.protect(process, &cooled)
+    }
+
+    /// Ships the pages at some rising addresses, as far as they can be written, and says which have changed.
+    fn ship_written(
+        &mut self,
+        space: SpaceId,
+        addresses: Vec<u64>,
+        hot: &HotPages,
+        occasion: Occasion,
+    ) -> Result<Vec<(u64, bool)>, Error> {
+        let (addresses, pages): (Vec<u64>, Vec<PageName>) =
+            self.mappings.writable_pages(space, addresses).unzip();
+        let verdicts =
+            Vec::from_iter(addresses.into_iter().zip(self.compare(&pages, Some(space), occasion)?));
+        for (&(at, has_changed), (object, _)) in verdicts.iter().zip(pages) {
+            if !has_changed
+                && object == space.object()
+                && !hot.is_open(at)
+                && self.live.get(object, at).is_none()
+            {
+                self.accounting.add_uncharged(space, self.image.growth_from_writing(object, at..at + PAGE));
+            }
+        }
+        Ok(verdicts)
+    }
+
+    pub(super) fn collect_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        let dirty = self.dirty.take_dirty(object, bytes);
+        self.ship(dirty, None, Occasion::BetweenCuts)
+    }
+
+    /// Has the image count all that has been written so far. Threads may be running, so it all stays suspect.
+    pub(super) fn charge_suspects(&mut self) -> Result<(), Error> {
+        Vec::from_iter(self.dirty.carriers_that_ran())
+            .into_iter()
+            .for_each(|carrier| self.read_fault_log(carrier));
+        if !self.dirty.are_suspects_charged() {
+            for space in self.dirty.spaces_with_suspects() {
+                let pages = match self.dirty.suspects_of(space) {
+                    (known, 0) => {
+                        known.filter_map(|at| self.mappings.at(space, at)?.writable_page(at)).collect()
+                    }
+                    _ => {
+                        let all = self.mappings.overlapping(space, &EVERYWHERE);
+                        all.flat_map(|mapping| self.dirty.suspects_in(space, mapping)).collect()
+                    }
+                };
+                self.ship(pages, Some(space), Occasion::BetweenCuts)?;
+            }
+            self.dirty.note_suspects_charged();
+        }
+        let dirty = self.dirty.take_all_dirty();
+        self.ship(dirty, None, Occasion::BetweenCuts)
+    }
+}

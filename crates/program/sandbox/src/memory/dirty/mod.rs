@@ -1,0 +1,236 @@
+//! Which pages may differ from the image. This is only the record: `collecting` reads the host's logs, and compares.
+//!
+//! Every page that differs is one of these, unless a fault log has yet to be read, or a scan to find it:
+//! - a *suspect* of a space, by its address: it has faulted there, or the kernel has written it;
+//! - a *hot* page of a space, which is left unprotected;
+//! - a *dirty* live page, by its name, since it may be mapped no more.
+
+mod hot_pages;
+mod page_set;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use image::PAGE;
+use kernel::SpaceId;
+use platform::CarrierId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use state::ObjectId;
+
+pub use self::hot_pages::HotPages;
+use self::page_set::PageSet;
+use super::mappings::{HostMapping, Mappings, PageName};
+
+#[derive(Default)]
+struct Space {
+    suspects: PageSet,
+    /// How many more there are, whose addresses a log has lost. While there are any, every page is a suspect.
+    lost: u64,
+    /// Each is in a writable mapping.
+    hot: HotPages,
+}
+
+impl Space {
+    fn count(&self) -> u64 {
+        self.suspects.len() + self.lost
+    }
+}
+
+pub struct DirtyTracker {
+    /// Just those that have a process.
+    spaces: FxHashMap<SpaceId, Space>,
+    /// The sum of their counts, and what that was when the image was last charged for them.
+    suspects: u64,
+    charged_suspects: u64,
+    dirty: BTreeSet<PageName>,
+    /// The carriers that have run since the last cut. The queue has the same, in the order of their next glance.
+    have_run: FxHashSet<CarrierId>,
+    to_glance_at: VecDeque<CarrierId>,
+    /// How much a thread may be able to write without a fault, which an epoch must have room for.
+    most_unwatched: u64,
+}
+
+/// Adds to one space's suspects.
+pub struct Suspects<'a> {
+    space: &'a mut Space,
+    total: &'a mut u64,
+}
+
+impl Suspects<'_> {
+    pub fn count(&self) -> u64 {
+        self.space.count()
+    }
+
+    pub fn insert(&mut self, page: u64) {
+        *self.total += u64::from(self.space.suspects.insert(page));
+    }
+
+    pub fn add_lost(&mut self, count: u64) {
+        self.space.lost += count;
+        *self.total += count;
+    }
+}
+
+/// What a space had, for a collection. Its hot pages must be given back.
+pub struct Taken {
+    /// In order.
+    pub suspects: Vec<u64>,
+    pub has_lost_some: bool,
+    pub hot: HotPages,
+}
+
+impl DirtyTracker {
+    pub fn new() -> Self {
+        Self {
+            spaces: FxHashMap::default(),
+            suspects: 0,
+            charged_suspects: 0,
+            dirty: BTreeSet::new(),
+            have_run: FxHashSet::default(),
+            to_glance_at: VecDeque::new(),
+            most_unwatched: u64::MAX,
+        }
+    }
+
+    pub fn add_space(&mut self, id: SpaceId) {
+        let old = self.spaces.insert(id, Space::default());
+        debug_assert!(old.is_none());
+    }
+
+    pub fn remove_space(&mut self, id: SpaceId) {
+        self.suspects -= self.spaces.remove(&id).map_or(0, |space| space.count());
+    }
+
+    pub fn most_unwatched(&self) -> u64 {
+        self.most_unwatched
+    }
+
+    pub fn set_most_unwatched(&mut self, bytes: u64) {
+        self.most_unwatched = bytes;
+    }
+
+    /// At most how much the image would change if it were brought up to date, as of the last look at the logs.
+    pub fn unshipped_bytes(&self) -> u64 {
+        (self.suspects + self.dirty.len() as u64) * PAGE
+    }
+
+    /// The part of that which the image has not been charged for.
+    pub fn uncharged_bytes(&self) -> u64 {
+        (self.suspects.saturating_sub(self.charged_suspects) + self.dirty.len() as u64) * PAGE
+    }
+
+    pub fn are_suspects_charged(&self) -> bool {
+        self.charged_suspects == self.suspects
+    }
+
+    /// The image has seen every suspect that there still is.
+    pub fn note_suspects_charged(&mut self) {
+        self.charged_suspects = self.suspects;
+    }
+
+    /// Says whether that is the carrier's first run since the last cut.
+    pub fn note_running(&mut self, carrier: CarrierId) -> bool {
+        let is_first = self.have_run.insert(carrier);
+        if is_first {
+            self.to_glance_at.push_back(carrier);
+        }
+        is_first
+    }
+
+    pub fn carriers_that_ran(&self) -> impl ExactSizeIterator<Item = CarrierId> {
+        self.to_glance_at.iter().copied()
+    }
+
+    /// Goes round those.
+    pub fn next_to_glance_at(&mut self) -> Option<CarrierId> {
+        let next = *self.to_glance_at.front()?;
+        self.to_glance_at.rotate_left(1);
+        Some(next)
+    }
+
+    /// For a cut.
+    pub fn take_carriers_that_ran(&mut self) -> impl Iterator<Item = CarrierId> {
+        self.have_run.clear();
+        self.to_glance_at.drain(..)
+    }
+
+    /// The space must have a process, here and below.
+    pub fn suspects_mut(&mut self, id: SpaceId) -> Suspects<'_> {
+        Suspects { space: self.spaces.get_mut(&id).expect("it has a process"), total: &mut self.suspects }
+    }
+
+    pub fn suspect(&mut self, id: SpaceId, pages: impl IntoIterator<Item = u64>) {
+        let mut suspects = self.suspects_mut(id);
+        pages.into_iter().for_each(|page| suspects.insert(page));
+    }
+
+    /// For a range that can be written no more. Its hot pages become ordinary suspects.
+    pub fn suspect_hot_pages(&mut self, id: SpaceId, range: &Range<u64>) {
+        let hot = self.suspects_mut(id).space.hot.forget(range);
+        self.suspect(id, hot);
+    }
+
+    /// Has the next cut scan every space whole, and so protect all of their pages again.
+    pub fn suspect_everything(&mut self) {
+        self.spaces.values_mut().for_each(|space| space.lost += 1);
+        self.suspects += self.spaces.len() as u64;
+    }
+
+    pub fn spaces_with_suspects(&self) -> Vec<SpaceId> {
+        let spaces = self.spaces.iter().take_while(|_| self.suspects > 0);
+        spaces.filter(|(_, space)| space.count() > 0).map(|(id, _)| *id).collect()
+    }
+
+    /// The addresses that are known, in any order, and how many more were lost. Any space may be asked for.
+    pub fn suspects_of(&self, id: SpaceId) -> (impl Iterator<Item = u64>, u64) {
+        let space = self.spaces.get(&id);
+        (space.into_iter().flat_map(|it| it.suspects.iter()), space.map_or(0, |it| it.lost))
+    }
+
+    /// The suspects that may have been written through a mapping.
+    pub fn suspects_in(&self, id: SpaceId, mapping: &HostMapping) -> impl Iterator<Item = PageName> {
+        let space = &self.spaces[&id];
+        let pages = mapping.range.clone().step_by(PAGE as usize).take_while(|_| mapping.is_writable);
+        let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(*page));
+        suspects.filter_map(|page| mapping.writable_page(page))
+    }
+
+    pub fn take_space(&mut self, id: SpaceId) -> Taken {
+        let Suspects { space, total } = self.suspects_mut(id);
+        *total -= space.count();
+        Taken {
+            suspects: space.suspects.take(),
+            has_lost_some: std::mem::take(&mut space.lost) > 0,
+            hot: std::mem::take(&mut space.hot),
+        }
+    }
+
+    pub fn give_back(&mut self, id: SpaceId, hot: HotPages) {
+        self.suspects_mut(id).space.hot = hot;
+    }
+
+    pub fn mark_dirty(&mut self, live_pages: impl IntoIterator<Item = PageName>) {
+        self.dirty.extend(live_pages);
+    }
+
+    pub fn take_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Vec<PageName> {
+        let names = (object, bytes.start)..(object, bytes.end.max(bytes.start));
+        self.dirty.extract_if(names, |_| true).collect()
+    }
+
+    pub fn take_all_dirty(&mut self) -> Vec<PageName> {
+        Vec::from_iter(std::mem::take(&mut self.dirty))
+    }
+
+    pub fn check_invariants(&self, mappings: &Mappings) {
+        assert_eq!(self.suspects, self.spaces.values().map(Space::count).sum::<u64>());
+        assert_eq!(self.have_run, self.carriers_that_ran().collect());
+        assert_eq!(self.have_run.len(), self.to_glance_at.len());
+        assert_eq!(self.spaces.len(), mappings.spaces().len());
+        for id in mappings.spaces() {
+            let hot = Vec::from_iter(self.spaces[&id].hot.pages());
+            assert!(hot.is_sorted_by(|page, next| page < next));
+            assert!(hot.iter().all(|&page| mappings.is_writable(id, page)), "{hot:x?} can't all be written");
+        }
+    }
+}

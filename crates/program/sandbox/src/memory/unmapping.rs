@@ -1,0 +1,181 @@
+//! Dropping host mappings and live pages without losing a write: because the kernel asks, or to make room.
+
+use std::ops::Range;
+
+use image::{GRANULE, PAGE};
+use kernel::SpaceId;
+use platform::{Access, Tracking};
+use runtime::protocol::Writes;
+use state::ObjectId;
+
+use super::accounting::{Accounting, Usage};
+use super::comparing::Occasion;
+use super::live::granule_start;
+use super::mappings::{HostMapping, runs_of};
+use super::{EVERYWHERE, Memory, now, pages_of};
+use crate::Error;
+
+const READ_ONLY: Access = Access { write: false, execute: false };
+
+impl Memory {
+    /// Ships the private copies in a range that is about to be unmapped. Threads may be running, and can write there no more.
+    pub fn save_private_copies(&mut self, space: SpaceId, range: &Range<u64>) -> Result<(), Error> {
+        let mappings = self.mappings.within(space, range, HostMapping::is_private_and_writable);
+        if mappings.is_empty() {
+            return Ok(());
+        }
+        let process = self.mappings.process_of(space)?;
+        let whole = Vec::from_iter(mappings.iter().filter(|it| !it.is_demand_filled()).cloned());
+        let demand_filled = self.mappings.demand_filled().within(space, range, |it| it.is_writable);
+        for run in runs_of(&whole).chain(runs_of(&demand_filled)) {
+            self.platform.set_access(process, &run, READ_ONLY)?;
+        }
+        self.gather_suspects(space, &mappings)?;
+        if self.has_unlogged_faults(space)? {
+            let written = self.scan(process, runs_of(&mappings))?;
+            self.dirty.suspect(space, written);
+        }
+        let pages =
+            Vec::from_iter(mappings.iter().flat_map(|mapping| self.dirty.suspects_in(space, mapping)));
+        self.ship(pages, Some(space), Occasion::BetweenCuts)
+    }
+
+    /// Threads may be running in the space. Private copies that have not been saved are lost.
+    pub(super) fn unmap(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        self.unmap_with(space, range, Writes::Kept)
+    }
+
+    /// As `unmap`, which is quicker if what was written to the space's own memory is of no more use.
+    pub fn unmap_with(&mut self, space: SpaceId, range: Range<u64>, own_writes: Writes) -> Result<(), Error> {
+        let range = range.start..range.end.min(EVERYWHERE.end);
+        if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
+            return Err(Error::lie("it unmapped part of a page"));
+        }
+        if !range.is_empty() && self.mappings.has_any(space, &range) {
+            self.suspect_ahead_of_logs(space, &range, own_writes)?;
+            self.platform.unmap(self.mappings.process_of(space)?, range.clone())?;
+            self.forget_mappings(space, range)?;
+        }
+        Ok(())
+    }
+
+    /// For live pages that are about to be unmapped. The host may log a thread's fault on one only after the mapping
+    /// is gone, though another thread has meanwhile written that page without a fault. So only a scan finds them all.
+    fn suspect_ahead_of_logs(
+        &mut self,
+        space: SpaceId,
+        range: &Range<u64>,
+        own_writes: Writes,
+    ) -> Result<(), Error> {
+        let process = self.mappings.process_of(space)?;
+        if self.platform.tracking() == Tracking::Trapped || self.platform.carriers_of(process).count() < 2 {
+            return Ok(());
+        }
+        let is_kept = |(object, _)| own_writes == Writes::Kept || object != space.object();
+        let mappings = self
+            .mappings
+            .within(space, range, |it| it.is_writable && it.first_live_page().is_some_and(is_kept));
+        runs_of(&mappings).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
+        let written = self.scan(process, runs_of(&mappings))?;
+        self.dirty.suspect(space, written);
+        Ok(())
+    }
+
+    /// For mappings through which nothing more will be written. No scan can tell any more what was, so each suspect
+    /// among their live pages counts as dirty.
+    pub(super) fn forget_mappings(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        let mut gone = self.mappings.remove(space, &range);
+        gone.retain(|mapping| mapping.is_writable);
+        if gone.is_empty() {
+            return Ok(());
+        }
+        self.gather_suspects(space, &gone)?;
+        gone.retain(|mapping| !mapping.is_private());
+        let suspects_all = !gone.is_empty() && self.has_unlogged_faults(space)?;
+        for mapping in gone {
+            let pages: Vec<_> = match suspects_all {
+                true => pages_of(mapping.range.clone()).filter_map(|at| mapping.writable_page(at)).collect(),
+                false => self.dirty.suspects_in(space, &mapping).collect(),
+            };
+            self.dirty.mark_dirty(pages);
+        }
+        Ok(())
+    }
+
+    /// For mappings that can be written no more: makes suspects of the pages that the logs name, and of the hot ones.
+    fn gather_suspects(&mut self, space: SpaceId, mappings: &[HostMapping]) -> Result<(), Error> {
+        self.read_fault_logs(self.mappings.process_of(space)?);
+        mappings.iter().for_each(|mapping| self.dirty.suspect_hot_pages(space, &mapping.range));
+        Ok(())
+    }
+
+    fn has_unlogged_faults(&mut self, space: SpaceId) -> Result<bool, Error> {
+        let process = self.mappings.process_of(space)?;
+        Ok(self.platform.tracking() == Tracking::Logged && self.platform.has_unlogged_faults(process)?)
+    }
+
+    pub(super) fn unmap_everything(&mut self) -> Result<(), Error> {
+        Vec::from_iter(self.mappings.spaces()).into_iter().try_for_each(|space| self.unmap_space(space))
+    }
+
+    /// Loses nothing.
+    fn unmap_space(&mut self, space: SpaceId) -> Result<(), Error> {
+        self.save_private_copies(space, &EVERYWHERE)?;
+        self.accounting.clear_uncharged(space);
+        self.unmap(space, EVERYWHERE)
+    }
+
+    pub(super) fn unmap_granule(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
+        let places = Vec::from_iter(self.mappings.showing(object, start..start + GRANULE));
+        places.into_iter().try_for_each(|(space, addresses)| self.unmap(space, addresses))
+    }
+
+    /// Leaves a granule of live pages to the image.
+    pub(super) fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
+        let start = granule_start(offset);
+        self.unmap_granule(object, start)?;
+        self.collect_dirty(object, start..start + GRANULE)?;
+        self.live.remove([(object, start)])
+    }
+
+    fn usage(&self) -> Usage {
+        let pages = self.image.touched_bytes() + self.dirty.unshipped_bytes();
+        Usage { pages, shared_copies: self.image.assembled_bytes() }
+    }
+
+    /// Keeps mappings, private copies, filled holes and live pages within their bounds. What is dropped faults in again.
+    pub fn make_room(&mut self) -> Result<(), Error> {
+        while let Some(space) = Accounting::space_with_too_many_mappings(&self.mappings, self.policy.tuning())
+        {
+            self.unmap_space(space)?;
+        }
+        while let Some(space) = self.accounting.space_with_too_many_copies(self.usage(), self.policy.tuning())
+        {
+            self.unmap_space(space)?;
+            self.policy.note_eviction(now());
+        }
+
+        let allowed = self.accounting.allowed_holes(self.usage(), self.policy.tuning());
+        if self.accounting.has_mapped_sparse_slots()
+            && self.image.filled_holes().map_err(image::Error::from)? > allowed
+        {
+            self.accounting.forbid_sparse_slots();
+            self.unmap_everything()?;
+        }
+        self.image.free_filled_holes(allowed).map_err(image::Error::from)?;
+
+        let usage = self.usage();
+        let Some(allowed) = self.accounting.take_live_allowance(&self.live, usage, self.policy.tuning())
+        else {
+            return Ok(());
+        };
+        let mut excess = self.live.memory().bytes_held()?.saturating_sub(allowed);
+        while (excess > 0 || self.live.len() >= self.policy.tuning().most_granules)
+            && let Some((object, start)) = self.accounting.take_next_to_evict(&self.live)
+        {
+            self.evict(object, start)?;
+            excess = excess.saturating_sub(GRANULE);
+        }
+        Ok(())
+    }
+}
