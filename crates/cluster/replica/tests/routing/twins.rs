@@ -173,10 +173,15 @@ fn a_new_primary_shows_no_other_machine_the_bytes_of_a_connection_whose_gateway_
     }
 }
 
-/// The first gateway brings a client's segment.
+/// The first gateway brings a client's segment. One that has waited for a second is a replay.
 fn bring(bench: &mut Bench, flags: u8, waited_ms: u64) {
     let packet = InboundBody::Packet(segment(CLIENT, SERVICE, flags, 1, 1, b""));
-    let input = bench.message(0, Duration::from_millis(waited_ms), packet);
+    let mut input = bench.message(0, Duration::from_millis(waited_ms), packet);
+    if let Input::Gateway { message, .. } = &mut input
+        && waited_ms >= 1000
+    {
+        message.source.attempt = wire::traffic::Attempt::Repeat;
+    }
     bench.replicas[0].handle(bench.now, input);
 }
 
