@@ -33,7 +33,7 @@ fn door(machine: Machine, kind: Kind) -> Door {
 }
 
 fn request_for(service: &Service, blob: ContentHash) -> Vec<u8> {
-    frame(&postcard::to_stdvec(&node::FetchRequest::Blobs(service.id, vec![blob])).unwrap())
+    frame(&postcard::to_stdvec(&(node::FetchRequest::Blobs(service.id, vec![blob]), 0u64)).unwrap())
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn a_stolen_nodes_key_gets_nothing_of_a_service_that_is_placed_elsewhere() {
             assert!(!gets(&stolen, Route::Daemon, &request_for(service, far_file)), "as {}", service.name);
         }
         let request_for_spec =
-            |of: &Service| frame(&postcard::to_stdvec(&node::FetchRequest::Spec(of.id)).unwrap());
+            |of: &Service| frame(&postcard::to_stdvec(&(node::FetchRequest::Spec(of.id), 0u64)).unwrap());
         assert!(gets(&stolen, Route::Daemon, &request_for_spec(&near)));
         assert!(!gets(&stolen, Route::Daemon, &request_for_spec(&far)));
         let self_made = as_replica(&stolen, far.id);

@@ -227,7 +227,9 @@ impl Siege<'_> {
                 let program = File::open(Path::new(UNDERSTUDY).with_file_name("dispatch")).unwrap();
                 let blobs = BlobStore::open(&self.cluster.scratch("blobs")).unwrap();
                 let wanted = vec![blobs.ingest_file(&program).unwrap().0];
-                frame(&postcard::to_stdvec(&node::FetchRequest::Blobs(self.service(), wanted)).unwrap())
+                frame(
+                    &postcard::to_stdvec(&(node::FetchRequest::Blobs(self.service(), wanted), 0u64)).unwrap(),
+                )
             }
             Kind::Agent => get("/v1/holdings"),
             Kind::Control => get("/v1/fleet"),
