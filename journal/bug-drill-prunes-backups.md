@@ -27,7 +27,7 @@ and needs `--site-is-off` for a service that is not its cluster's.
 **Backups of 0.3** name no cluster. A service's id and its time of creation never pass through a restore, so an equal one proves the cluster. `restored_from` proves nothing, and is not followed to them.
 Never pruning any of them was simpler, but leaves `--keep` times the fleet's size in the folder for good.
 
-**Cost.** About 250 lines more, and no time constant. `restore` now reads each listed backup's small file. A restore into a new cluster needs one more option.
+**Cost.** About 360 lines more with unit tests, and no time constant. `restore` now reads each listed backup's small file. A restore into a new cluster needs one more option.
 
 **Left.** The file `latest` has one time for each name. So a copy of a shared folder that lacks one cluster's last backup passes as whole, if the other's is later.
 

@@ -39,6 +39,6 @@ A new cluster never does it, since a compaction cancels the watches that lag.
 - etcd's write-ahead log keeps earlier values until etcd drops its files. No call of etcd's forces that. A member that rejoins with an empty disk has none.
 - A spec's digest is a plain hash, which nodes of 0.3 check. Whoever knows the rest of a spec can try guesses against it.
 
-**Cost.** About 550 lines more, and two time constants: how often keys are exchanged, and how often the controller looks whether it may seal. Before there were none.
+**Cost.** About 780 lines more with unit tests, and two time constants: how often keys are exchanged, and how often the controller looks whether it may seal. Before there were none.
 
 **Tests.** `operating::secrets`, and the unit tests in `keyring.rs`, `references.rs` and `fleet_file.rs`.
