@@ -26,8 +26,8 @@ pub(crate) struct PeerClock {
     /// The most that it is ahead, and the same with the worst drift.
     most: Nanos,
     most_at_worst: Nanos,
-    /// The greatest age that its recent messages may have had when they came.
-    lag: Nanos,
+    /// How far it seemed ahead by the slowest of its recent messages.
+    slowest: Nanos,
     /// When its last message came.
     pub heard: Nanos,
 }
@@ -35,13 +35,21 @@ pub(crate) struct PeerClock {
 impl PeerClock {
     pub fn new(now: Nanos) -> Self {
         let (most, most_at_worst) = (-LONG_AGO, -LONG_AGO);
-        Self { least: [LONG_AGO; 2], period_ends: now + PERIOD, most, most_at_worst, lag: 0, heard: now }
+        Self {
+            least: [LONG_AGO; 2],
+            period_ends: now + PERIOD,
+            most,
+            most_at_worst,
+            slowest: -LONG_AGO,
+            heard: now,
+        }
     }
 
     /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
     pub fn note_message(&mut self, now: Nanos, at: Nanos, made_after: Option<Nanos>) {
         let silence = (now - self.heard).max(0);
-        (self.heard, self.lag) = (self.heard + silence, self.lag - silence / LAG_DECAY);
+        (self.heard, self.slowest) =
+            (self.heard + silence, (self.slowest + silence / LAG_DECAY).min(at - now));
         (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
         self.most_at_worst += silence / WORST_DRIFT;
         if now >= self.period_ends {
@@ -54,9 +62,6 @@ impl PeerClock {
             self.most = self.most_at_worst;
         }
         made_after.into_iter().for_each(|asked| self.note_round_trip(at, asked));
-        if self.has_round_trip() {
-            self.lag = self.lag.max(now - self.earliest(at));
-        }
     }
 
     /// What it made `at` its own time was made after `asked`.
@@ -90,7 +95,8 @@ impl PeerClock {
         ours + self.most
     }
 
-    pub fn lag(&self, now: Nanos) -> Nanos {
-        (self.lag - (now - self.heard) / LAG_DECAY).max(0)
+    /// The greatest age that its recent messages may have had when they came, if anything bounds that.
+    pub fn lag(&self) -> Option<Nanos> {
+        self.has_round_trip().then(|| self.most - self.slowest)
     }
 }

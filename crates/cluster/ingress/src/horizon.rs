@@ -132,8 +132,13 @@ impl Horizon {
 
     /// For how long input must be delayed, for all that has reached any gateway before it to be here, and known as older.
     pub fn lag(&self, now: Nanos) -> Nanos {
-        let lag = self.sessions.values().map(|it| it.clock.lag(now)).max().unwrap_or(0);
-        lag + if self.sessions.len() > 1 { TOGETHER } else { 0 }
+        let clocks = self.sessions.values().map(|it| it.clock);
+        let lag = clocks
+            .filter(|it| now < it.heard + nanos(Journey::STALE_AFTER))
+            .filter_map(|it| it.lag())
+            .fold(0, Nanos::max);
+        // An answer is dated by its gateway's last look at its queue, and may wait there for company.
+        lag + if self.sessions.len() > 1 { nanos(Journey::PROMPT_WITHIN) } else { 0 }
     }
 
     /// `journey` is as of when the segment `arrived` here.

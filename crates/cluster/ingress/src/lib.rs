@@ -29,7 +29,7 @@ use wire::traffic::{LONGEST_LEASE, OutboundBody};
 
 pub use self::holds::{Holds, STANDSTILL};
 use self::horizon::{Ahead, Horizon};
-use self::probes::Probes;
+use self::probes::{Delay, Probes};
 use self::replay::{BRIEF, LONGEST_WAIT, ReplayWait};
 pub use self::steps::Activity;
 use self::steps::{APART, Backlog, Steps};
@@ -95,6 +95,7 @@ pub struct Ingress<C> {
     backlog: Backlog,
     steps: Steps,
     probes: Probes,
+    delay: Delay,
 }
 
 impl<C> Ingress<C> {
@@ -127,6 +128,7 @@ impl<C> Ingress<C> {
             backlog: Backlog::default(),
             steps: Steps::default(),
             probes: Probes::new(),
+            delay: Delay::default(),
         }
     }
 
@@ -197,7 +199,7 @@ impl<C> Ingress<C> {
             self.steps.plan(now, self.queue.back_mut().map(|it| &mut it.ends_step));
         }
         let turn = self.horizon.take_turn(&journey).unwrap_or(now);
-        let place = match headers.filter(|_| self.probes.are_out(now) && !self.is_gathering()) {
+        let place = match headers.filter(|_| self.is_delaying(now) && !self.is_gathering()) {
             Some(headers) if self.probes.may_be_answer(&headers) => Some(LONG_AGO),
             // A reset must not pass its connection's bytes, whatever gateway has brought those.
             headers => headers.filter(|it| it.tcp.is_none_or(|it| !it.reset)).map(|_| turn),
@@ -266,7 +268,8 @@ impl<C> Ingress<C> {
     pub fn note_cut(&mut self, now: Moment, records: &mut dyn RecordSink, output: &[impl AsRef<[u8]>]) {
         self.horizon.save(records);
         self.steps.note_cut();
-        self.probes.note_output(reading(now), output);
+        let now = self.read(now);
+        self.probes.note_output(now, output);
     }
 
     /// `None` if no input waits, so that a cut has all that has come. Otherwise, for each session with datagrams, a
@@ -281,7 +284,17 @@ impl<C> Ingress<C> {
         if self.holds.note_turn(now) {
             self.ask_for_replay(None);
         }
-        self.holds.last_turn
+        let now = self.holds.last_turn;
+        self.delay.approach(now, self.wanted_delay(now));
+        now
+    }
+
+    fn is_delaying(&self, now: Nanos) -> bool {
+        self.probes.are_out(now) || !self.delay.is_zero()
+    }
+
+    fn wanted_delay(&self, now: Nanos) -> Nanos {
+        if self.probes.are_out(now) { self.horizon.lag(now).min(LONGEST_DELAY) } else { 0 }
     }
 
     fn is_gathering(&self) -> bool {
@@ -320,14 +333,15 @@ impl<C> Ingress<C> {
     /// When the first entry may go in, unless that depends on more than time.
     fn next_due(&self, now: Nanos) -> Option<Nanos> {
         let first = self.queue.front().filter(|_| !self.is_gathering() && !self.steps.bar_input())?;
-        let is_delayed = self.probes.are_out(now) && self.behind_replay <= MAX_WAITING;
-        Some(if is_delayed { first.turn + self.horizon.lag(now).min(LONGEST_DELAY) } else { now })
+        let is_delayed = self.behind_replay <= MAX_WAITING && self.is_delaying(now);
+        Some(if is_delayed { self.delay.due(first.turn, self.wanted_delay(now)) } else { now })
     }
 
     /// Sorts the queue by when its requests reached the gateways, and divides it into steps.
     fn arrange_replay(&mut self, now: Nanos) {
         self.holds.forget_before(now);
-        (self.restored_from, self.behind_replay, self.steps) = (None, 0, Steps::default());
+        (self.restored_from, self.behind_replay) = (None, 0);
+        self.steps.restart();
         let date = |entry: &Entry<C>| match &entry.input {
             Input::Packet(.., journey) => {
                 self.horizon.date(journey).unwrap_or(entry.arrived - nanos(journey.elapsed))

@@ -36,9 +36,12 @@ impl Probes {
         self.out > 0 && now < self.until
     }
 
+    /// Whether it may end a probe, and so must not be delayed.
     pub fn may_be_answer(&self, headers: &Headers) -> bool {
-        let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
-        is_bare_ack && self.flows.contains_key(&headers.inbound_flow())
+        let kept = headers.tcp.zip(self.flows.get(&headers.inbound_flow()));
+        kept.is_some_and(
+            |(segment, kept)| if segment.reset { kept.is_probed } else { segment.start == segment.end },
+        )
     }
 
     /// A segment goes to TCP.
@@ -75,5 +78,33 @@ impl Probes {
         }
         self.flows.retain(|_, it| now < it.until);
         self.out = self.flows.values().filter(|it| it.is_probed).count();
+    }
+}
+
+/// By how much input is delayed. It changes no faster than time passes, so that requests keep at least half of their
+/// distance. A server that gets two together may take the newer one first.
+#[derive(Default)]
+pub(crate) struct Delay {
+    length: Nanos,
+    as_of: Nanos,
+}
+
+impl Delay {
+    pub fn is_zero(&self) -> bool {
+        self.length == 0
+    }
+
+    pub fn approach(&mut self, now: Nanos, wanted: Nanos) {
+        let passed = (now - self.as_of).max(0);
+        (self.length, self.as_of) =
+            (wanted.clamp(self.length - passed, self.length + passed), self.as_of + passed);
+    }
+
+    /// When input with this turn in the queue may go in.
+    pub fn due(&self, turn: Nanos, wanted: Nanos) -> Nanos {
+        match turn + self.length - self.as_of {
+            ..=0 => self.as_of,
+            wait => (turn + wanted).max(self.as_of + (wait + 1) / 2),
+        }
     }
 }

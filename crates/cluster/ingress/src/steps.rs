@@ -16,6 +16,8 @@ use crate::time::{Nanos, nanos};
 pub(crate) const APART: Nanos = nanos(Duration::from_millis(30));
 /// For all steps of a replay. A failover must still fit in the promised stall.
 const LONGEST: Nanos = nanos(Duration::from_millis(500));
+/// Over any longer time, steps get one part in so many. Or those that they have made clients give up would draw more.
+const REST: Nanos = 8;
 const LOOK_EVERY: Nanos = nanos(Duration::from_micros(250));
 /// A request that went in longer ago is not part of the same backlog.
 const RECENT: Nanos = nanos(Journey::PROMPT_WITHIN);
@@ -80,6 +82,9 @@ pub(crate) struct Steps {
     share_ends: Option<Nanos>,
     /// When all steps are over. More backlog gets no more time before a cut, or it could keep all epochs off.
     limit: Option<Nanos>,
+    /// When the program was last looked at in a step, and when steps will have all of their time again.
+    looked: Nanos,
+    rested: Nanos,
 }
 
 impl Steps {
@@ -95,13 +100,19 @@ impl Steps {
         self.share_ends.and(self.limit).map(|limit| limit.min(now + LOOK_EVERY))
     }
 
+    /// The queue is about to be divided anew.
+    pub fn restart(&mut self) {
+        *self = Self { rested: self.rested, ..Self::default() };
+    }
+
     pub fn note_cut(&mut self) {
         self.limit = self.limit.filter(|_| self.are_under_way());
     }
 
     /// Ends a step with `last` in the queue, or with what has gone in, unless the time for steps is used up.
     pub fn plan(&mut self, now: Nanos, last: Option<&mut bool>) {
-        let limit = *self.limit.get_or_insert(now + LONGEST);
+        let limit = *self.limit.get_or_insert(now + LONGEST - (self.rested - now).max(0) / REST);
+        self.looked = if self.bar_input() { self.looked } else { now };
         match last {
             _ if now >= limit => {}
             Some(ends_step) => self.left += u32::from(!std::mem::replace(ends_step, true)),
@@ -114,10 +125,14 @@ impl Steps {
     pub fn begin(&mut self, now: Nanos) {
         let time_left = self.limit.map(|limit| limit - now).filter(|it| *it > 0);
         self.share_ends = time_left.map(|it| now + it / Nanos::from(self.left));
-        self.left -= 1;
+        (self.left, self.looked) = (self.left - 1, now);
     }
 
     pub fn note_activity(&mut self, now: Nanos, activity: Activity) {
+        if self.bar_input() {
+            let looked = std::mem::replace(&mut self.looked, now);
+            self.rested = (self.rested.max(looked) + (now - looked) * REST).min(now + LONGEST * REST);
+        }
         self.share_ends = self.share_ends.filter(|share_ends| match activity {
             Activity::Asleep => false,
             Activity::Computing => now < *share_ends,

@@ -35,9 +35,42 @@ fn requests_and_commands_wait_for_an_answer_that_may_be_on_its_way_and_no_longer
     bench.hear(1, Some(probed));
     bench.send(1, (2, ACK));
     assert!(!bench.input[0].1.is_overtaken);
+    bench.wait(5);
     assert_eq!(bench.take(), ".yc");
+    bench.wait(80);
     bench.send(0, (3, 'z'));
     assert_eq!(bench.take(), "z");
+}
+
+/// Or a server could find both ready, and read the newer first, as if the older is in a connection that it has yet to accept.
+#[test]
+fn requests_that_have_waited_for_an_answer_keep_half_of_their_distance() {
+    let mut bench = with_stale_request(false);
+    bench.wait(10);
+    bench.send(0, (3, 'a'));
+    bench.wait(120);
+    bench.send(0, (4, 'b'));
+    bench.bring(1, (2, RESET), Journey::default());
+    let turns = [5, 59, 1].map(|millis| {
+        bench.wait(millis);
+        bench.take()
+    });
+    assert_eq!(turns, ["!a", "", "b"]);
+}
+
+#[test]
+fn the_delay_covers_the_lag_of_a_gateway_that_says_nothing_until_the_answer() {
+    let mut bench = Bench::with_path(900);
+    bench.send(0, (1, 'n'));
+    bench.bring(1, (2, 'x'), repeat(300));
+    bench.cut(&[answer(2, false)]);
+    let probed = bench.now;
+    bench.wait(60);
+    bench.send(0, (3, 'y'));
+    bench.wait(850);
+    bench.hear(1, Some(probed));
+    bench.send(1, (2, ACK));
+    assert_eq!(bench.input.last().map(|it| (it.0, it.1.is_overtaken)), Some((ACK, false)));
 }
 
 #[test]
@@ -49,7 +82,7 @@ fn older_requests_from_behind_a_queue_go_ahead_of_those_that_wait_but_no_reset_d
     bench.paths[1] += 40 * MS;
     bench.send(1, (4, 'a'));
     bench.send(1, (3, RESET));
-    bench.wait(300);
+    bench.wait(400);
     assert_eq!(bench.take(), "ab!");
 }
 
@@ -57,9 +90,9 @@ fn older_requests_from_behind_a_queue_go_ahead_of_those_that_wait_but_no_reset_d
 fn a_client_that_never_answers_delays_others_only_by_the_gateways_lag_and_only_for_a_while() {
     let mut bench = with_stale_request(false);
     bench.send(0, (3, 'y'));
-    bench.wait(145);
+    bench.wait(195);
     assert_eq!(bench.take(), "y");
-    bench.wait(3000);
+    bench.wait(4000);
     bench.send(0, (3, 'z'));
     assert_eq!(bench.take(), "z");
 }
@@ -72,7 +105,6 @@ fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
 
     let mut bench = with_stale_request(false);
     bench.send(1, (2, RESET));
-    bench.wait(145);
     bench.send(0, (3, 'y'));
     assert_eq!(bench.take(), "!y");
 }
@@ -81,8 +113,9 @@ fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
 fn a_cut_tells_which_datagrams_it_lacks() {
     let mut bench = with_stale_request(false);
     assert_eq!(bench.ingress.datagrams_let_in(), None);
+    bench.wait(10);
     bench.send(0, (0, 'd'));
-    bench.wait(100);
+    bench.wait(150);
     bench.send(0, (0, 'e'));
     assert_eq!(bench.ingress.datagrams_let_in(), Some(vec![Postmark { session: 1, at: Moment(0) }]));
     bench.wait(50);

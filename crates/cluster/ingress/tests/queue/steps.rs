@@ -104,6 +104,17 @@ fn the_repeats_and_resets_that_steps_have_drawn_cause_no_more_steps() {
 }
 
 #[test]
+fn steps_that_have_taken_all_of_their_time_get_it_back_only_slowly() {
+    let (mut bench, backlog) = (Bench::new(), [(1, 'a', 900), (1, RESET, 700), (2, 'b', 0)]);
+    for (rest, allowed) in [(0, 500), (0, 63), (4000, 500)] {
+        bench.wait(rest);
+        assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
+        assert_eq!([allowed - 1, 1].map(|it| after(&mut bench, it, Serving)), ["", "b"]);
+        bench.cut(&[]);
+    }
+}
+
+#[test]
 fn input_that_is_steadily_late_or_prompt_waits_for_nothing() {
     let mut bench = Bench::new();
     for late in [0, 900] {
