@@ -346,16 +346,25 @@ fn no_abandoned_request_follows_a_newer_one_after_a_moments_fault() {
 /// Neither gateway knows when its packets came, and the one with the newer request wakes first.
 fn assert_two_frozen_gateways_undo_nothing(cluster: &TestCluster) {
     let [old, new] = [1, 2].map(|gateway| greeted_through(cluster, gateway));
-    cluster.ok("dev fault pause g2");
-    cluster.ok("dev fault pause g1");
+    // A command would take so long that the requests could be stale by their age.
+    let daemons = [1, 2].map(|gateway| cluster.processes(Machine::Gateway(gateway), "understudy"));
+    let signal = |gateway: usize, signal| {
+        daemons[gateway - 1].iter().for_each(|it| kill_process(*it, signal).unwrap())
+    };
+    thread::sleep(5 * TIMEOUT);
+    signal(2, Signal::STOP);
+    thread::sleep(TIMEOUT / 2);
+    signal(1, Signal::STOP);
+    thread::sleep(TIMEOUT / 2);
     say_and_give_up(old, "frozen-old");
     thread::sleep(TIMEOUT);
-    let new_words = say(&new[..1], "frozen-new");
-    // It is in the second gateway's queue, and nothing of the client's follows it until it is confirmed.
-    (&new[0]).write_all(b"?\n").unwrap();
-    cluster.ok("dev fault resume g2");
+    let new_words = ["frozen-new".to_owned()];
+    (&new[0]).write_all(b"frozen-new ?\n").unwrap();
+    thread::sleep(TIMEOUT / 10);
+    signal(2, Signal::CONT);
     assert!(BufReader::new(&new[0]).lines().nth(1).unwrap().unwrap().ends_with(&new_words[0]));
-    cluster.ok("dev fault resume g1");
+    thread::sleep(3 * TIMEOUT);
+    signal(1, Signal::CONT);
     let seen = ask(&greeted_through(cluster, 1)[0]);
     assert!(seen.ends_with(&new_words), "{seen:?}");
 }
