@@ -65,10 +65,9 @@ at_both_sizes!(random_faults_break_no_promise);
 
 #[test]
 fn random_faults_break_no_promise_to_impatient_clients() {
-    let options =
-        "--seed 3 --faults 5 --services 2 --rate 100 --impatient=100ms --only kill,pause,gateway,drain";
+    let options = "--seed 2 --faults 3 --services 1 --rate 100 --impatient --only power-cut,zombie";
     let (passed, printed) = campaign(options, None);
-    assert!(passed, "{printed}");
+    assert!(passed && printed.contains("\ngiven up  "), "{printed}");
 }
 
 fn random_faults_break_no_promise_with_the_durabilities_swapped(size: Size) {

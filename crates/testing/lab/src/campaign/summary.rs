@@ -82,8 +82,9 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Counts { answers, packets, missed_packets, fenced_packets, failovers, handovers, .. } =
-            self.counts;
+        let Counts {
+            answers, given_up, packets, missed_packets, fenced_packets, failovers, handovers, ..
+        } = self.counts;
         let Counts { needless_failovers, protected, holding, .. } = self.counts;
         let faults: usize = self.faults.values().sum();
         writeln!(out, "faults            {faults} in {} rounds: {}", self.rounds, tally(&self.faults))?;
@@ -91,6 +92,9 @@ impl fmt::Display for Summary {
             out,
             "checked           {answers} answers, {packets} packets ({missed_packets} not captured)"
         )?;
+        if given_up > 0 {
+            writeln!(out, "given up          {given_up} requests")?;
+        }
         writeln!(
             out,
             "new primaries     {failovers} failovers ({needless_failovers} without a cause), {handovers} handovers"

@@ -96,6 +96,7 @@ impl Findings {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
     pub answers: u64,
+    pub given_up: u64,
     pub packets: u64,
     pub missed_packets: u64,
     /// Released by a primary that was replaced within a few seconds, and not let out.
@@ -110,6 +111,7 @@ pub struct Counts {
 impl Counts {
     pub fn add(&mut self, other: &Self) {
         self.answers += other.answers;
+        self.given_up += other.given_up;
         self.packets += other.packets;
         self.missed_packets += other.missed_packets;
         self.fenced_packets += other.fenced_packets;
@@ -169,7 +171,9 @@ pub fn check(record: &Record) -> Result<Verdict> {
         verdict.check_changes(&testimony, &circumstances, &mut findings);
         verdict.check_end(service, &circumstances, &mut findings);
 
-        verdict.counts.answers += history.len() as u64;
+        let given_up = history.iter().filter(|entry| entry.is_given_up).count();
+        verdict.counts.answers += (history.len() - given_up) as u64;
+        verdict.counts.given_up += given_up as u64;
         verdict.counts.packets += packets.len() as u64;
         verdict.findings.extend(findings.list);
         verdict.loads.insert(name, load.clone());
