@@ -33,7 +33,7 @@ Records keep their encoding. Older files of this journal use the old words:
 ## Drawn plans
 
 `plans::*`, in the sandbox's tests, runs the six programs that check their own memory, across cuts and failovers, also in warm sandboxes and where writes trap. Even seeds have whole scrubs.
-Thirteen seeds of each passed. With drawn plans, the 90 sandboxed cases of `tests/syscalls/memory.c` and the 77 of patching gave no wrong result either.
+Twenty seeds of each passed. With drawn plans, the 90 sandboxed cases of `tests/syscalls/memory.c` and the 77 of patching gave no wrong result either.
 One of those hung, by a fault of the hook: faults on base files drew no new bounds, so a tiny one dropped their copies for ever. Now every fault may.
 
 Five bugs were put in, one at a time. Three older tests of the same programs, with the usual plans, found none of them.
@@ -98,6 +98,11 @@ The same benchmark before and after, three runs each in turns, at a load of abou
 | A sparse table | 4,127-4,189, 3,990-4,209 | 490-700, 550-730 |
 | A table that the parent has rewritten | 9,686-10,000, 9,545-9,992 | 1,410-1,580, 1,420-1,530 |
 
-The cluster's `workers::they_keep_up_with_a_sparse_table` failed at that load, with either code: its longest waits were 11, 20 and 6 s with release 0.3, and 9, 10 and 15 s now, in turns. That says nothing of a quiet machine.
+The cluster's `workers::they_keep_up_with_a_sparse_table` depended on the machine's other work, with either code. These are all of its runs, in turns but for the first:
+
+| Longest wait, s | While the machine was at its busiest | A little later |
+|---|---|---|
+| Release 0.3 | 11, 20, 6.3, 18, 1.1 | 0.73, 0.66, 0.77, 0.58 |
+| Now | 15, 8.6, 10, 15, 12, 5.3 | 0.59, 0.38, 0.57, 0.44 |
 
 Release builds were not compared. The compiler's profile names the old functions, so it must be made again.
