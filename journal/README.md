@@ -34,6 +34,9 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Redis's save, Java's collector, and a thousand threads](background-work.md). Give a saving child a counted share of the supervisor, and another core.
 - [Long calls](long-calls.md). A call counts its work, pauses after 256 kB's worth, and is made again from its saved progress, as a blocked call is.
 - [The memory limit, before and after a restore](limits-after-a-restore.md). Our own shortages are cured or become the machine's fault; objects are counted from the tables' contents; a restore forgives what a copy adds.
+- [Memory in parts, with a policy that only plans](memory-parts.md). Plans drawn from a seed must all be right, and each predictor's gain is measured.
+- [The segments of `modify_ldt` are the host's own](local-table.md). The stand-ins and the instruction decoder are gone.
+- [The kernel's stacks have the protection key](guarded-stacks.md), where a probe shows that signals still arrive.
 
 ## Epochs
 
@@ -112,6 +115,10 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Blocks of addresses, and further networks](blocks.md). A hash orders the gateways for each block, and a further address is routed by its record.
 - [What a packet costs a gateway](trains.md). Threads, trains of datagrams and turns by the clock; most of the cost is the one write for each answer.
 - [How much of a gateway's work can be avoided](gateway-floor.md). Little: each design was bounded by skipping its work outright, and none was worth its price.
+- [One queue and one horizon for a primary's input](horizon.md). Bytes are stale if input that may be newer has gone in.
+- [One primary, for the product and the simulator](one-primary.md). A state machine with no I/O, one enum for the program's life, and one table of timers.
+- [A realm is required](required-realms.md). The guesses about twins go, and one client is no longer taken for two.
+- [A record of an absence](record-of-an-absence.md). Disks that show one wait for the witnesses.
 
 ## Sharing machines
 
@@ -158,6 +165,9 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Switches that are off by default](defaults.md). A default loses nothing, and needs nothing that only the operator knows.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
 - [The package, under systemd](packaged.md). Run the guide's commands as they are written, under both versions of cgroups.
+- [The operator names what a release owns](named-releases.md). Once a file is written, only named paths change.
+- [A job says that it is one](declared-jobs.md). Any other exit fails a canary, and a lost verdict is made anew.
+- [Numbered releases](numbered-releases.md). Release 0.N has state version N, and old formats stand in `compat/`.
 
 ## Testing and measuring
 
@@ -187,6 +197,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Each kind of link with each kind of fault](links-and-faults.md). One-way cuts, lost large packets and heavy loss.
 - [Independent checks of lost racks, clients and upgrades](checks-of-racks-and-upgrades.md). What held, and the leads.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
+- [Clients that give up, slow machines and uneven links](impatient-clients.md). What an answer must be once requests are given up.
 
 ## Bugs, each with its cause and its test
 
@@ -216,20 +227,13 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
-- [A server with `poll` reorders a frozen gateway's backlog](bug-poll-behind-a-frozen-gateway.md).
-- [Two frozen gateways lose a last request before a reset](bug-two-frozen-gateways.md).
-- [A replay in steps sets off further steps](bug-steps-breed-steps.md).
-- [A job that has finished well stops the rollouts of its file](bug-finished-job-stops-a-rollout.md).
 - [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
-- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
-- [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
-- [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
 - [A timer that was set just after the last epoch started over at a move](bug-timer-starts-over.md).
 - [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
@@ -253,7 +257,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
-- [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 - [Copies for slow gateways bred further copies](bug-storm-of-copies.md).
 
@@ -265,6 +268,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
+- [Two frozen gateways lose a last request before a reset](bug-two-frozen-gateways.md).
+- [A stray write to our kernel can be committed](bug-stray-write.md).
 
 ### Replication, and going on after a loss
 
@@ -486,6 +491,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`rm` from a machine whose clock was ahead gave no grace](bug-deadlines-by-another-clock.md).
 - [A stop during a restart for health sent a second signal](bug-told-to-stop-twice.md).
 - [A grace ran out while the program waited for a core, and nothing said so](bug-grace-without-cores.md).
+- [A drill deleted production's backups](bug-drill-prunes-backups.md).
+- [A job that has finished well stops the rollouts of its file](bug-finished-job-stops-a-rollout.md).
 
 ### TCP and gateways
 
@@ -567,6 +574,11 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
 - [`TCP_USER_TIMEOUT` did not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
+- [A probe's answer let an aborted request in behind a newer one](bug-probes-answer.md).
+- [A server with `poll` reorders a frozen gateway's backlog](bug-poll-behind-a-frozen-gateway.md).
+- [A replay in steps sets off further steps](bug-steps-breed-steps.md).
+- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
 
 ### The kernel and memory
 
@@ -649,6 +661,10 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Timers, unix datagrams and a few other calls answered otherwise than Linux's](bug-small-differences.md).
 - [`SEM_UNDO` took a program past its memory limit](bug-uncharged-undo.md).
 - [A failover cleared a bit of MXCSR, and a tick the ID flag](bug-lost-register-bits.md).
+- [Any allocation was granted](bug-absurd-allocation.md).
+- [inotify, signals' information, and calls that were told not to wait](bug-events-signals-and-waits.md).
+- [A truncation undid a store to a private mapping](bug-lost-store-to-a-mapping.md).
+- [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 
 ### Security
 
@@ -680,6 +696,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Placements' signatures expired with a certificate that had been renewed](bug-expired-signatures.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
 - [Another machine could take a connection's route by guessing its position](bug-guessed-position.md).
+- [Passwords were printed, and lay in etcd in the clear](bug-passwords-in-the-clear.md).
 
 ### Checks that could pass a bug
 
