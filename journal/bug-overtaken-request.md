@@ -59,3 +59,4 @@
   Every message has the same stamp and arrives at the same moment in both. Request Y comes through a sound gateway, and 0.5 s later X through that one. In the first network X is the older, and may have been given up for Y. In the second, Y may have been given up for X.
 - **Weighed, and not built.** To hold all input for that gateway's round trip, and to probe each client meanwhile, needs no dates. It would slow every service that has one distant gateway, and drop requests before a reset.
   The nodes' daemons could keep the ties, which would leave only a queue that is older than the gateway's machine.
+- **Replaced** by [the horizon](horizon.md). Plain Linux does the same behind a lasting queue (`old_bytes::as_on_linux`), so that is now a limit of the fault model.

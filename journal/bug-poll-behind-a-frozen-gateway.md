@@ -4,3 +4,4 @@
 - **Found by** an independent check of the order of input, by a model.
 - **Cause, by reading.** A frozen gateway dates all of its backlog alike, so `steps::Backlog::note` sees no request catch up with another. `Steps` ignores `Journey::doubt`.
 - **Open.** No fix has been tried. To try: end a step before any request that follows an aborted one's reset, if either is in doubt.
+- **Ended** in that way, with [the one queue](horizon.md). Test: `steps::in_a_frozen_gateways_backlog_*`, in `ingress`.

@@ -19,3 +19,4 @@ Nothing shows from outside that a program is through with a request, except that
 - if the replay doesn't show that the request was abandoned: its client has vanished without a reset, or the request is already unread in the epoch. Such a request gets no step of its own.
 
 A step for every request would cover the third, and slow every failover of a busy service. It was not tried.
+- **As on Linux.** What is left happens there too (`old_bytes::as_on_linux`). The steps are now part of [the one queue](horizon.md).

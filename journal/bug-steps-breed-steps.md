@@ -6,3 +6,5 @@
 - **Open.** The commit stays, since it keeps aborted writes from undoing confirmed ones. To try: ignore repeats of bytes that have gone in, or renew the limit only after a spell without steps.
 - **Also seen.** Clients that can't leave a gateway with a queue of 0.9 s waited 3.4 to 7 s after a fault, with and without steps.
 - **A lead, only read.** `carry_out_due_commands` runs during steps, so a stop that is due could pass input that waits.
+- **Ended,** with [the one queue](horizon.md), in which commands wait too. Repeats no longer count as a backlog. The simulator still showed three rounds of steps in a row beside a far gateway, so steps also get only an eighth of any longer time.
+  Tests: `steps::the_repeats_and_resets_*` and `steps::steps_that_have_taken_*`, in `ingress`.
