@@ -38,3 +38,12 @@ What was saved under such a gateway's name counts through that gateway, whicheve
 `twins::*` and `without_realm::*`, in `replica`; `package::preinst`; `operating::mistakes::a_gateway_for_other_machines_*`.
 
 `delivery` went from 2,424 lines to 2,213. Three time constants went (5 s for a reset, and two for seeking a missing gateway again), and none came.
+
+## Listeners stayed tied to their old gateway
+
+- **Showed.** After the documented upgrade from gateways with no realm, a UDP listener got nothing once its first gateway was dead and the primary had changed. So did a service that listened to another.
+  Found by an independent check of realms, by a model.
+- **Cause.** The image had the realm that 0.3 saved, which is that one gateway's. Each new primary learnt the declared realm only from that gateway, and forgot it with its term. A listener never writes, so this lasted for good.
+- **Fix.** When that gateway claims the listener in another realm, the primary saves it (`Event::Resettled`). To take the old realm for the shared one would have given a twin its datagrams.
+- **Left.** A listener that has been sent nothing since the upgrade still needs its old gateway once.
+- **Tests.** `without_realm::a_listener_that_was_saved_with_no_realm_and_reached_once_*`; `a_writers_new_realm_is_saved_*`, in `primary`.

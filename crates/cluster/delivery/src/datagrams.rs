@@ -88,12 +88,16 @@ impl Datagrams {
         }
     }
 
-    /// A gateway reaches the flow's address. Returns whether that will do. It also does for those that were saved in
-    /// its `private` realm, whichever it declares now.
-    pub fn claim(&mut self, flow: Flow, via: Via, private: Realm) -> bool {
-        let (has_written, saved) = (self.writers.get(&flow).is_some(), self.inherited.get(&flow.client));
-        let will_do = self.reaches(flow, via) || !has_written && saved == Some(&private);
-        if will_do && (has_written || saved.is_some()) {
+    /// One that was saved in a gateway's `private` realm is in whichever that declares now. Returns whether that is news.
+    pub fn resettle(&mut self, writer: SocketAddrV4, private: Realm, declared: Realm) -> bool {
+        let saved = self.inherited.get_mut(&writer).filter(|it| **it == private && private != declared);
+        saved.map(|it| *it = declared).is_some()
+    }
+
+    /// A gateway reaches the flow's address. Returns whether that will do.
+    pub fn claim(&mut self, flow: Flow, via: Via) -> bool {
+        let will_do = self.reaches(flow, via);
+        if will_do && (self.writers.get(&flow).is_some() || self.inherited.contains_key(&flow.client)) {
             self.writers.entry(flow, || Writer::new(via, Moment(0))).via = via;
         }
         will_do

@@ -10,7 +10,6 @@
 //! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
-//! | the age of a client's packet is bounded | `age` |
 
 #![forbid(unsafe_code)]
 

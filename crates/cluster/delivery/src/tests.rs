@@ -153,7 +153,7 @@ impl Bench {
                     Event::Tell { gateways, body, .. } => self
                         .queue
                         .extend(gateways.iter().map(|it| (due, self.router.link(*it).0, body.clone()))),
-                    Event::Deliver(..) => {}
+                    Event::Deliver(..) | Event::Resettled { .. } => {}
                 }
             }
             self.now = now + Duration::from_millis(1);

@@ -44,6 +44,13 @@ impl Writers {
         }
     }
 
+    /// Unless it has meanwhile written from elsewhere.
+    pub fn resettle(&mut self, writer: SocketAddrV4, from: Realm, to: Realm) {
+        if self.heard.get(&writer) == Some(from) {
+            self.heard.note(writer, to);
+        }
+    }
+
     pub fn note_sent(&mut self, connect_to: &[Destination], packet: &[u8]) {
         let Some(headers) = answerable(packet).and_then(|_| Headers::of(packet)) else { return };
         let to = headers.destination;
@@ -156,6 +163,19 @@ mod tests {
         assert!(reaches(&writers, CLIENT, 53) && !reaches(&writers, silent, 53));
         assert!(writers.heard.iter().count().max(records.records(WRITERS).count()) as u64 <= MOST_WRITERS);
         assert!(!reaches(&Writers::load(&records, ServiceId(2)), CLIENT, 53));
+    }
+
+    #[test]
+    fn a_writers_new_realm_is_saved_unless_it_has_written_from_another() {
+        let (writer, from, to) = (SocketAddrV4::new(CLIENT.into(), 53), Realm::Private(1), Realm::Shared);
+        for (heard, saved) in [(from, to), (Realm::Named(2), Realm::Named(2))] {
+            let mut records = MemoryRecords::default();
+            let mut writers = Writers::load(&records, ServiceId(1));
+            writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), heard);
+            writers.resettle(writer, from, to);
+            writers.save(&mut records);
+            assert_eq!(Writers::load(&records, ServiceId(1)).heard.get(&writer), Some(saved));
+        }
     }
 
     #[test]

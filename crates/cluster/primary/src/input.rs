@@ -17,7 +17,7 @@ impl<S: Sandbox> Primary<S> {
         self.ingress.set_gateways(gateways);
     }
 
-    /// For the replica's actions that bring input: `Heard`, `Deliver`, `Missed` and `Replayed`.
+    /// For the replica's actions that bring input: `Heard`, `Deliver`, `Resettled`, `Missed` and `Replayed`.
     pub fn queue_input(&mut self, now: Moment, action: Action, counters: &mut Counters) {
         match action {
             Action::Heard { gateway, postmark, made_after } => {
@@ -27,6 +27,7 @@ impl<S: Sandbox> Primary<S> {
                 counters.packets_in += 1;
                 self.ingress.push_packet(now, packet, journey);
             }
+            Action::Resettled { writer, from, to } => self.ledger.writers.resettle(writer, from, to),
             Action::Missed(age) => self.ingress.note_missed(now, age),
             Action::Replayed(gateway, postmark, number) => {
                 self.ingress.note_replayed(gateway, postmark, number)

@@ -39,6 +39,10 @@ where
         self.numbers.contains_key(key)
     }
 
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.entries.get(self.numbers.get(key)?)?.1
+    }
+
     pub fn is_of_earlier_release(&self, key: &K) -> bool {
         self.numbers.get(key).and_then(|number| self.entries.get(number)).is_some_and(|it| it.1.is_none())
     }

@@ -198,6 +198,12 @@ pub enum Action {
     },
     /// A client's packet, for the program.
     Deliver(Bytes, state::Journey),
+    /// One of the [`Input::Writers`] is now in another realm, which the image is to have.
+    Resettled {
+        writer: std::net::SocketAddrV4,
+        from: state::Realm,
+        to: state::Realm,
+    },
     /// A gateway's way to this primary has failed, and the newest packet that it keeps is so old.
     Missed(Duration),
     /// A gateway has sent all that the request for a replay with this number has asked for.

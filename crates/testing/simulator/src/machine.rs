@@ -459,6 +459,7 @@ impl World {
             }
             // Its clients never give a request up, so it asks for no replay.
             Action::Heard { .. } | Action::Missed(_) | Action::Replayed(..) => {}
+            Action::Resettled { .. } => self.oracle.fail("a writer was resettled, though none was inherited"),
             Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
             Action::Deliver(packet, journey) => match &mut process.running {
                 Some(running) => {

@@ -228,6 +228,9 @@ impl Output {
                     send(local, gateways, way, None, body)
                 }
                 Event::Deliver(packet, journey) => local.actions.push_back(Action::Deliver(packet, journey)),
+                Event::Resettled { writer, from, to } => {
+                    local.actions.push_back(Action::Resettled { writer, from, to })
+                }
             }
         }
     }

@@ -88,6 +88,20 @@ fn a_listener_that_was_saved_with_no_realm_is_reached_once_its_gateway_has_decla
 }
 
 #[test]
+fn a_listener_that_was_saved_with_no_realm_and_reached_once_outlasts_its_gateway_and_a_failover() {
+    for (scope, without_it) in [(Scope::SHARED, [1, 0]), (NAMED, [1, 0]), (APART, [0, 0])] {
+        let (mut old, mut new) =
+            (super::twins::with_inherited_listeners(Scope::Undeclared), Bench::new(scope));
+        old.scope = scope;
+        super::twins::answer(&mut old, 81, 500);
+        assert_eq!(old.resettled.len(), 1);
+        new.replicas[0].handle(new.now, Input::Writers(old.resettled));
+        new.edges[1].is_dead = true;
+        assert_eq!(super::twins::answer(&mut new, 81, 1000), without_it);
+    }
+}
+
+#[test]
 fn tcp_can_tell_the_reset_of_a_connection_that_was_saved_with_no_realm_once_its_gateway_has_declared_one() {
     let saved = connected().delivered[0].realm;
     let mut bench = Bench::new(NAMED);
