@@ -178,7 +178,7 @@ licences:
 	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
 	cargo deny --locked check licenses sources bans
 
-MIXES = usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd repairs
+MIXES = usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd repairs old-bytes lives
 SIMULATE = target/simulation/simulator --from $(SEED)
 
 simulate: packages

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use sabotage::Bug;
 use state::{Journey, Kind, Postmark, RecordKey, RecordSink, RecordSource};
 
 use crate::clock::PeerClock;
@@ -221,5 +222,8 @@ impl Horizon {
 fn dates(at: Nanos, journey: &Journey) -> (Nanos, Nanos) {
     let is_fresh = !journey.is_repeat && journey.doubt.is_zero();
     let came = if is_fresh { at } else { at - nanos(journey.waited) };
-    (came, at.min(came + nanos(journey.doubt)))
+    (
+        came,
+        if sabotage::is(Bug::FrozenInputCountsAsEarly) { came } else { at.min(came + nanos(journey.doubt)) },
+    )
 }

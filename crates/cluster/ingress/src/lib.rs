@@ -22,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use sabotage::Bug;
 use state::{Journey, Moment, Postmark, RecordSink, RecordSource};
 use wire::GatewayId;
 use wire::packet::Headers;
@@ -408,7 +409,8 @@ impl<C> Ingress<C> {
             if headers.tcp.is_some() {
                 let ahead = self.horizon.judge(entry.arrived, &journey, entry.is_replayed);
                 journey.is_stale |= ahead == Ahead::MuchNewer;
-                journey.is_overtaken = ahead >= Ahead::PerhapsNewer;
+                journey.is_overtaken = ahead == Ahead::MuchNewer
+                    || ahead == Ahead::PerhapsNewer && !sabotage::is(Bug::BelieveOvertakenAnswer);
                 self.probes.note_input(now, &headers, &journey);
             } else if let Some(Postmark { session, at }) = journey.postmark {
                 self.datagrams.entry(session).and_modify(|last| *last = at.max(*last));

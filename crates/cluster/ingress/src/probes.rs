@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use sabotage::Bug;
 use state::Journey;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 
@@ -33,7 +34,7 @@ impl Probes {
     }
 
     pub fn are_out(&self, now: Nanos) -> bool {
-        self.out > 0 && now < self.until
+        self.out > 0 && now < self.until && !sabotage::is(Bug::BelieveOvertakenAnswer)
     }
 
     /// Whether it may end a probe, and so must not be delayed.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use sabotage::Bug;
 use state::Journey;
 use wire::packet::{Flow, Headers};
 
@@ -48,7 +49,7 @@ impl Backlog {
             *self = Self::default();
         }
         // Steps keep ACKs back, and so draw repeats. If those counted as a backlog, steps would breed steps.
-        let is_drawn = journey.is_repeat && journey.doubt.is_zero();
+        let is_drawn = journey.is_repeat && journey.doubt.is_zero() && !sabotage::is(Bug::StepsBreedSteps);
         let is_late = !journey.is_prompt() && !is_drawn;
         if self.last.is_none() && !is_late {
             return false;
@@ -111,7 +112,8 @@ impl Steps {
 
     /// Ends a step with `last` in the queue, or with what has gone in, unless the time for steps is used up.
     pub fn plan(&mut self, now: Nanos, last: Option<&mut bool>) {
-        let limit = *self.limit.get_or_insert(now + LONGEST - (self.rested - now).max(0) / REST);
+        let used = if sabotage::is(Bug::StepsBreedSteps) { 0 } else { (self.rested - now).max(0) / REST };
+        let limit = *self.limit.get_or_insert(now + LONGEST - used);
         self.looked = if self.bar_input() { self.looked } else { now };
         match last {
             _ if now >= limit => {}

@@ -33,6 +33,12 @@ pub enum Bug {
     CommitUnwitnessed,
     /// A dropped gateway's record commits what a voter lacks that was there at the drop.
     DroppedGatewayRecordsAlone,
+    /// A frozen gateway's packet moves the horizon only as far as the start of the freeze.
+    FrozenInputCountsAsEarly,
+    /// Nothing waits for the answer to a probe, and that counts though newer input has overtaken it.
+    BelieveOvertakenAnswer,
+    /// The repeats that a replay's steps draw count as a backlog, and each backlog gets all the time for steps anew.
+    StepsBreedSteps,
     ClockGoesBack,
     /// A system call that comes through a patched site forgets one of the program's registers.
     PatchLosesRegister,

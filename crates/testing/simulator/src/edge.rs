@@ -160,7 +160,7 @@ impl World {
         let scope = if shared { wire::traffic::Scope::SHARED } else { wire::traffic::Scope::Private };
         let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
         self.edges[index].gateway = Some(gateway.into());
-        self.edges[index].clock = Clock::boot(self.now, &mut self.random);
+        self.edges[index].clock = Clock::boot(self.now, self.options.mix, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];
         (edge.ran_as, edge.thread) = (edge.id, Thread::new(edge.clock.read(self.now)));
@@ -219,6 +219,7 @@ impl World {
 
     pub fn gateway_hears_client(&mut self, index: usize, packet: Bytes) {
         if self.edges[index].gateway.is_some() {
+            self.trace(format_args!("g{index} gets {}", packets::Shown(&packet)));
             let way = self.network.way_from(index);
             packets::requests_in(&packet).for_each(|it| self.requests.note_reached(it, self.now, index, way));
             self.edges[index].thread.device.push(packet);
@@ -227,8 +228,10 @@ impl World {
     }
 
     pub fn gateway_receives(&mut self, index: usize, datagram: Datagram) {
-        self.edges[index].thread.tunnel.push(datagram);
-        self.drive_gateway(index, |_, _| {});
+        if datagram.gateway == Some(self.edges[index].ran_as) {
+            self.edges[index].thread.tunnel.push(datagram);
+            self.drive_gateway(index, |_, _| {});
+        }
     }
 
     fn read_tunnel(&mut self, index: usize, now: Moment, since: Moment, datagram: Datagram) {
@@ -310,6 +313,7 @@ impl World {
         let Some((headers, client)) = Headers::of(&packet).and_then(|it| Some((it, addressee(&it)?))) else {
             return;
         };
+        self.trace(format_args!("g{index} lets out {}", packets::Shown(&packet)));
         let (edge, ack) = (&mut self.edges[index], headers.tcp.and_then(|it| it.ack));
         let is_news = ack.filter(|ack| edge.acknowledged.get(&headers.destination).is_none_or(|it| ack > it));
         if let Some(epoch) = packets::epoch_of(&packet) {

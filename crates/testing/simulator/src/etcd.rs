@@ -87,6 +87,7 @@ impl World {
         if let Some(gateway) = host.checked_sub(MACHINES) {
             return self.route(gateway, records);
         }
+        self.machines[host].wish = self.wish.clone();
         let gateways = Vec::from_iter(self.edges.iter().filter(|edge| edge.is_listed).map(|edge| edge.id));
         self.known_gateways.extend(&gateways);
         let forgotten =

@@ -40,7 +40,6 @@ pub enum Fault {
     Cut(Vec<(usize, usize)>),
     Weather(Weather),
     /// All that this gateway sends to the machines takes so much longer.
-    #[expect(dead_code, reason = "no mix has clients that abort yet")]
     Queue(usize, Duration),
     FalseAlarm {
         observer: usize,
@@ -362,7 +361,7 @@ impl World {
     fn boot(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         if !std::mem::replace(&mut machine.is_on, true) {
-            machine.clock = Clock::boot(self.now, &mut self.random);
+            machine.clock = Clock::boot(self.now, self.options.mix, &mut self.random);
             self.in_each_group(|it| it.machines[index].daemon = Daemon::default());
         }
         self.in_each_group(|world| {
@@ -391,7 +390,10 @@ impl World {
                 edge.stopped_since.take_if(|_| edge.gateway.is_some());
                 self.after(Duration::ZERO, Event::Thaw(gateway));
             }
-            None => self.machines[host].daemon.hang = None,
+            None => {
+                self.machines[host].daemon.hang = None;
+                self.in_each_group(|it| it.thaw(host));
+            }
         }
     }
 }

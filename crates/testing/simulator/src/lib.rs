@@ -16,14 +16,18 @@ mod etcd;
 mod faults;
 mod files;
 mod groups;
+mod host;
+mod lives;
 mod machine;
 mod network;
+mod old_bytes;
 mod operator;
 mod oracle;
 mod packets;
 mod program;
 mod requests;
 mod ruin;
+mod sandbox;
 mod scenario;
 #[cfg(test)]
 mod scripts;
@@ -31,6 +35,7 @@ mod sizes;
 mod slow_syncs;
 mod world;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -38,6 +43,10 @@ use std::time::Duration;
 
 pub use ruin::Mix;
 pub use sizes::Replicas;
+
+/// Here, so that the tests have it too.
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -66,6 +75,10 @@ pub struct Summary {
     pub recoveries: u64,
     /// Replicas that `reconcile` has chosen to move.
     pub moves: u64,
+    /// Requests that were sent together with a reset during a fault of a node, and carried out.
+    pub last_requests: u64,
+    /// The stages of the program's life at which a primary was made to fail.
+    pub failed_stages: BTreeSet<&'static str>,
     /// Processes that kept the vote of the one before them.
     pub resumptions: u64,
     /// Rallies that went on without some voter's disk.

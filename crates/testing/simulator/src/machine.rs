@@ -1,32 +1,29 @@
-//! A machine: the host's part around one real replica.
+//! A machine: it starts and ends the process around one real replica, and tells it what happens.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use budget::{Budget, Cut, Group, Open, Plan};
-use detector::ThreadState;
-use model::Surviving;
+use ingress::Holds;
+use model::{Assignment, Counters, Surviving};
+use primary::Primary;
 use rand::Rng;
 use records::{Record, RecordState, Table};
-use replica::{
-    Action, Config, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
-};
+use replica::{Config, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Status};
 use state::Moment;
-use wire::packet::Headers;
-use wire::traffic::{Inbound, InboundBody, OutboundBody};
-use wire::witness::TERMS_SKIPPED;
-use wire::{GatewayId, NodeId, Term};
+use wire::traffic::{Inbound, InboundBody};
+use wire::{GatewayId, NodeId};
 
 use crate::daemon::{self, Daemon};
 use crate::disk::{Disk, Write};
 use crate::etcd;
-use crate::faults::Fault;
 use crate::files::{self, FileTrouble};
+use crate::host::{AtWork, PING_EVERY};
+use crate::lives::Wish;
 use crate::network::Datagram;
-use crate::oracle::{EpochId, Reign};
-use crate::packets;
-use crate::program::{Program, TICK};
+use crate::oracle::EpochId;
+use crate::packets::SERVICE;
 use crate::ruin::Asked;
+use crate::sandbox::Sandbox;
 use crate::world::{Clock, Event, World};
 
 pub const MACHINES: usize = 5;
@@ -49,6 +46,8 @@ pub struct Machine {
     /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
     pub is_assigned: bool,
     pub was_wiped: bool,
+    /// The operator's, as far as it has heard.
+    pub wish: Wish,
     pub clock: Clock,
     pub daemon: Daemon,
     /// Counts processes, so that events meant for an earlier one are dropped.
@@ -58,26 +57,25 @@ pub struct Machine {
 pub struct Process {
     pub replica: Replica,
     /// The settled image. `None` is garbage, from an increment on the wrong basis.
-    image: Option<EpochId>,
+    pub image: Option<EpochId>,
     /// The number of the copy that is under way, during which the image is torn.
     pub copy: Option<u64>,
-    source: usize,
-    running: Option<Running>,
-    /// From gateways, until the budget lets it in.
-    gathered: Vec<Input>,
+    pub source: usize,
+    pub primary: Option<Primary<Sandbox>>,
+    /// That one's epochs, each with its index.
+    pub unsettled: VecDeque<(u64, EpochId)>,
+    pub assignment: Assignment,
+    pub holds: Holds,
+    pub counters: Counters,
+    pub searches: u64,
+    /// From gateways, until a turn takes it.
+    pub tunnel: Vec<(GatewayId, Inbound)>,
     /// For each gateway, the last question that it was asked.
     pub questions: BTreeMap<GatewayId, Asked>,
+    /// After a pause, its next turn finds all that has come meanwhile.
+    is_thawing: bool,
     wake_at: Option<Moment>,
     status: Option<Status>,
-}
-
-struct Running {
-    term: Term,
-    program: Program,
-    budget: Budget,
-    unsettled: VecDeque<(u64, EpochId, tcp::Mark)>,
-    /// The index of the first epoch that has a request.
-    first_request: Option<u64>,
 }
 
 /// What happens to one process.
@@ -89,7 +87,8 @@ pub enum Happening {
     /// So may its record have.
     Record,
     Wake,
-    Tick(Term),
+    Ping,
+    Thawed,
     SyncDone(usize),
     Export {
         copy: u64,
@@ -121,6 +120,7 @@ impl Machine {
             forgotten_gateways: Vec::new(),
             is_assigned: false,
             was_wiped: false,
+            wish: Wish::default(),
             clock: Clock::default(),
             daemon: Daemon::default(),
             incarnation: 0,
@@ -141,32 +141,6 @@ impl Process {
         self.image != Some(EpochId::default())
     }
 
-    fn plan(&mut self, now: Moment) -> Option<Plan> {
-        let Running { program, budget, .. } = self.running.as_mut()?;
-        let group = Group {
-            takes_epochs: self.replica.next_epoch().is_some(),
-            interval: self.replica.epoch_spacing(),
-        };
-        Some(budget.plan(now, Open { has_output: program.has_output(), ..Open::default() }, group))
-    }
-
-    /// Returns whether there was any, and the budget let it in.
-    fn take_input(&mut self, now: Moment) -> bool {
-        if self.plan(now).is_some_and(|plan| !plan.takes_input) && !self.replica.awaits_gateways() {
-            return false;
-        }
-        self.running.iter_mut().for_each(|running| running.budget.note_intake(now));
-        for input in &self.gathered {
-            if let Input::Gateway { from, message } = input
-                && let InboundBody::Witness { question: Some(number), .. } = message.body
-                && let Some(asked) = self.questions.get_mut(from)
-            {
-                asked.note_answer(number);
-            }
-        }
-        self.gathered.drain(..).map(|input| self.replica.handle(now, input)).count() > 0
-    }
-
     /// What it can give to a recovery: all of its log, committed or not.
     pub fn surviving(&self) -> Option<(Surviving, EpochId)> {
         let last = Some(self.replica.last()).filter(|last| last.index > 0)?;
@@ -174,7 +148,7 @@ impl Process {
         Some((Surviving { term: last.term, index: last.index, ..Surviving::default() }, tip.or(self.image)?))
     }
 
-    fn whole_image(&self) -> Option<EpochId> {
+    pub fn whole_image(&self) -> Option<EpochId> {
         self.image.filter(|_| self.copy.is_none())
     }
 }
@@ -222,17 +196,33 @@ impl World {
             // It refuses if its disk has a group already.
             let _ = replica.create(now);
         }
+        let Wish { spec, intent } = self.machines[index].wish.clone();
+        let (name, address) = ("service".parse().expect("a valid name"), *SERVICE.ip());
         let process = Process {
             replica,
             image: Some(contents.image),
             copy: None,
             source: index,
-            running: None,
-            gathered: Vec::new(),
+            primary: None,
+            unsettled: VecDeque::new(),
+            assignment: Assignment {
+                service: self.service,
+                name,
+                address,
+                spec,
+                placement: Default::default(),
+                intent,
+            },
+            holds: Holds::new(now),
+            counters: Counters::default(),
+            searches: 0,
+            tunnel: Vec::new(),
             questions: BTreeMap::new(),
+            is_thawing: false,
             wake_at: None,
             status: None,
         };
+        self.happen_after(PING_EVERY, index, Happening::Ping);
         self.machines[index].process = Some(process.into());
         self.report(index, self.machines[index].incarnation, Some(false));
         self.drive(index);
@@ -295,24 +285,27 @@ impl World {
         let machine = &mut self.machines[index];
         let (now, Some(process)) = (machine.clock.read(self.now), &mut machine.process) else { return };
         match happening {
-            Happening::Input(input @ Input::Gateway { .. }) => process.gathered.push(input),
+            Happening::Input(Input::Gateway { from, message }) => process.tunnel.push((from, message)),
+            Happening::Input(Input::Gateways(all)) => {
+                process.primary.iter_mut().for_each(|it| it.set_gateways(all.iter().copied().collect()));
+                process.replica.handle(now, Input::Gateways(all));
+            }
             Happening::Input(input) => process.replica.handle(now, input),
             Happening::FileTrouble => {
                 files::inputs(machine.file_trouble).into_iter().for_each(|it| process.replica.handle(now, it))
             }
-            Happening::Record => etcd::inputs(machine.records.get(self.service))
-                .into_iter()
-                .for_each(|it| process.replica.handle(now, it)),
-            Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
-            Happening::Tick(term) => {
-                let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {
-                    return;
-                };
-                if self.is_loaded {
-                    running.program.tick(self.now, &mut self.random);
+            Happening::Record => {
+                if machine.wish.intent.revision > process.assignment.intent.revision {
+                    Wish { spec: process.assignment.spec, intent: process.assignment.intent } =
+                        machine.wish.clone();
                 }
-                self.happen_after(TICK, index, Happening::Tick(term));
+                etcd::inputs(machine.records.get(self.service))
+                    .into_iter()
+                    .for_each(|it| process.replica.handle(now, it));
             }
+            Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
+            Happening::Ping => self.happen_after(PING_EVERY, index, Happening::Ping),
+            Happening::Thawed => process.is_thawing = false,
             Happening::SyncDone(count) => {
                 machine.disk.is_syncing = false;
                 self.sync_chain.length = self.sync_chain.length.max(machine.disk.place_in_chain);
@@ -339,11 +332,22 @@ impl World {
                 }
             }
         }
+        if self.machines[index].process.as_ref().is_some_and(|it| it.is_thawing) {
+            return;
+        }
         // Sometimes inputs come in a batch.
         if self.random.random_bool(0.1) {
             self.happen_after(Duration::from_micros(50), index, Happening::Wake);
         } else {
             self.drive(index);
+        }
+    }
+
+    /// What has waited for a process that stood still has just been scheduled.
+    pub fn thaw(&mut self, index: usize) {
+        if let Some(process) = &mut self.machines[index].process {
+            process.is_thawing = true;
+            self.happen_after(Duration::ZERO, index, Happening::Thawed);
         }
     }
 
@@ -363,7 +367,7 @@ impl World {
         self.happen_after(duration, index, Happening::Imported { copy, outcome });
     }
 
-    /// Carries out the replica's actions, and cuts epochs, until there is nothing more to do.
+    /// Lets the process work until it has nothing more to do.
     pub fn drive(&mut self, index: usize) {
         if self.backlogs[index].is_some() {
             return;
@@ -371,22 +375,12 @@ impl World {
         let Some(mut process) = self.machines[index].process.take() else { return };
         let clock = self.machines[index].clock;
         let now = clock.read(self.now);
-        if let Some(running) = &mut process.running {
-            running.program.run(self.now, &self.requests, &mut self.random);
-        }
-        while self.backlogs[index].is_none() {
-            match process.replica.poll(now) {
-                Some(action) => self.perform(index, &mut process, action),
-                None if process.take_input(now) || self.cut_epoch(index, &mut process) => {}
-                None => break,
-            }
-        }
-        if self.backlogs[index].is_some() {
+        let Ok(until) = (AtWork { world: self, index, process: &mut process, now }).work() else {
             self.happen_after(Duration::ZERO, index, Happening::Wake);
             return self.machines[index].process = Some(process);
-        }
-        if self.machines[index].daemon.has_primary != process.running.is_some() {
-            self.report(index, self.machines[index].incarnation, Some(process.running.is_some()));
+        };
+        if self.machines[index].daemon.has_primary != process.primary.is_some() {
+            self.report(index, self.machines[index].incarnation, Some(process.primary.is_some()));
         }
         if self.random.random_bool(0.01)
             && let (Some(mark), Some(image)) = (process.replica.checkpoint_mark(), process.whole_image())
@@ -400,11 +394,8 @@ impl World {
             incarnation: self.machines[index].incarnation,
             happening: Happening::Wake.into(),
         };
-        let review_at = process.plan(now).and_then(|plan| plan.review_at);
-        let deadline = process.replica.deadline().into_iter().chain(review_at).min();
-        let of_tcp = process.running.as_ref().and_then(|it| it.program.stack.next_deadline());
-        let of_tcp = of_tcp.map(|at| at.max(self.now + Duration::from_micros(1)));
-        let deadline = deadline.map(|at| clock.when(at)).into_iter().chain(of_tcp).min();
+        let of_program = process.primary.as_ref().and_then(|it| it.sandbox().deadline());
+        let deadline = until.map(|at| clock.when(at)).into_iter().chain(of_program).min();
         process.wake_at = self.wake_earlier(process.wake_at, deadline, wake);
         if self.options.trace && process.status.replace(process.replica.status()) != process.status {
             self.trace(format_args!(
@@ -415,142 +406,6 @@ impl World {
             ));
         }
         self.machines[index].process = Some(process);
-    }
-
-    fn perform(&mut self, index: usize, process: &mut Process, action: Action) {
-        let now = self.machines[index].clock.read(self.now);
-        self.lie_in_wait(index, &action);
-        if let Action::Append(entry) = &action
-            && self.oracle.is_opening(Reign(self.service.0, entry.term), entry.index)
-        {
-            self.note_opening(index, process, entry);
-        }
-        let pending = &mut self.machines[index].disk.pending;
-        match action {
-            Action::Append(entry) => pending.push_back(Write::Append(entry)),
-            Action::SetMeta(meta) => pending.push_back(Write::Meta(meta)),
-            Action::Sync(id) => pending.push_back(Write::Sync(id)),
-            Action::SetMarker(marker) => self.machines[index].marker = marker,
-            Action::Install { mark, basis } => match process.whole_image() {
-                Some(image) => pending.push_back(Write::Install { mark, image, basis }),
-                None => self.oracle.fail("a half-copied replica was saved as whole"),
-            },
-            Action::Send { to, message } => {
-                if let Some(to) = self.index_of(to) {
-                    self.transmit(self.service, index, to, message.encode().concat());
-                }
-            }
-            Action::ToGateway { to, message } => {
-                for epoch in message.body.packets().filter_map(packets::epoch_of) {
-                    let before = self.oracle.releasing;
-                    self.oracle.check_release(epoch);
-                    if self.oracle.releasing > before {
-                        self.haunt_gateways();
-                    }
-                }
-                if let OutboundBody::Question(question) = message.body {
-                    process.questions.entry(to).or_default().note_question(now, question.number);
-                }
-                if let Some(edge) = self.edges.iter().position(|edge| edge.id == to) {
-                    let mut bytes = Vec::new();
-                    message.encode(&mut bytes);
-                    self.transmit(self.service, index, MACHINES + edge, bytes);
-                }
-            }
-            // Its clients never give a request up, so it asks for no replay.
-            Action::Heard { .. } | Action::Missed(_) | Action::Replayed(..) => {}
-            Action::Resettled { .. } => self.oracle.fail("a writer was resettled, though none was inherited"),
-            Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
-            Action::Deliver(packet, journey) => match &mut process.running {
-                Some(running) => {
-                    if let Some(headers) = Headers::of(&packet).filter(Headers::matters) {
-                        running.budget.note_request(now, headers.source);
-                    }
-                    running.program.deliver(self.now, &packet, journey);
-                    running.program.run(self.now, &self.requests, &mut self.random);
-                    if !packets::payload(&packet).is_empty() {
-                        running.first_request.get_or_insert(process.replica.last().index + 1);
-                    }
-                }
-                None => self.oracle.fail("a packet was delivered to no program"),
-            },
-            Action::Apply { epoch, .. } => {
-                self.oracle.require(process.running.is_none(), "an epoch was applied to a primary");
-                self.oracle.check_apply(process.whole_image(), EpochId::of(&epoch));
-                self.oracle.check_report(EpochId::of(&epoch));
-                process.image = Some(EpochId::of(&epoch));
-            }
-            Action::Promote { term, start } => self.promote(index, process, term, start),
-            Action::Settle(settled) => {
-                let Running { program, unsettled, budget, first_request, .. } =
-                    process.running.as_mut().expect("only a primary settles");
-                budget.note_commit(now, settled);
-                if first_request.is_some_and(|index| index <= settled) {
-                    self.sync_chain.at_first_answer.get_or_insert(self.sync_chain.length);
-                }
-                while let Some((_, epoch, mark)) = unsettled.pop_front_if(|(index, ..)| *index <= settled) {
-                    program.stack.released(mark, self.now);
-                    self.oracle.check_report(epoch);
-                    process.image = Some(epoch);
-                }
-            }
-            Action::Demote => process.running = None,
-            Action::Copy { source, whole } => {
-                self.summary.copies += 1;
-                let copy = *process.copy.insert(self.summary.copies);
-                let source = self.index_of(source).unwrap_or(index);
-                process.source = source;
-                self.happen_after(self.setup.latency, index, Happening::Export { copy, source, whole });
-            }
-            Action::AbortCopy => process.copy = None,
-            // Only control deletes a replica.
-            Action::Retire => {}
-        }
-    }
-
-    fn promote(&mut self, index: usize, process: &mut Process, term: Term, start: Start) {
-        self.summary.promotions += 1;
-        let (reign, Reign(latest_id, latest)) = (Reign(self.service.0, term), self.oracle.releasing);
-        self.summary.partial_rallies +=
-            u64::from(self.service.0 == latest_id && term.0 >= latest.0 + TERMS_SKIPPED);
-        self.note_promotion(reign);
-        self.oracle.check_promotion(reign, start, process.whole_image());
-        if start != Start::Resume {
-            self.reconnect_clients();
-        }
-        let (now, image) =
-            (self.machines[index].clock.read(self.now), self.oracle.image(process.image.unwrap_or_default()));
-        let program = Program::start(self.now, &image, start == Start::Recovered, &mut self.random);
-        process.running = Some(Running {
-            term,
-            program,
-            budget: Budget::new(now, None),
-            unsettled: VecDeque::new(),
-            first_request: None,
-        });
-        self.happen_after(TICK, index, Happening::Tick(term));
-        if !self.restore_time.is_zero() {
-            let restored = self.inflict(Fault::Hang(index, ThreadState::Runnable)).expect("a hang ends");
-            self.after(self.restore_time, Event::Repair(restored));
-        }
-    }
-
-    /// Returns whether there was an epoch to cut, and room for it.
-    fn cut_epoch(&mut self, machine: usize, process: &mut Process) -> bool {
-        let now = self.machines[machine].clock.read(self.now);
-        let index = process.plan(now).filter(|plan| plan.cuts).and(process.replica.next_epoch());
-        let (Some(running), Some(index)) = (&mut process.running, index) else { return false };
-        let parent =
-            running.unsettled.back().map(|(_, epoch, _)| *epoch).or(process.image).unwrap_or_default();
-        let synced = self.random.random_bool(self.setup.fsync_share);
-        let (changes, output, mark) = running.program.cut(self.now, self.oracle.next_id());
-        let id = self.oracle.cut(machine, Reign(self.service.0, running.term), parent, changes, synced);
-        let is_reported = self.random.random_bool(self.setup.reported_share);
-        self.oracle.reported.extend(is_reported.then_some(id));
-        running.unsettled.push_back((index, id, mark));
-        running.budget.note_cut(Cut { index, began: now, packets: output.len(), ..Cut::default() });
-        process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, is_reported, output });
-        true
     }
 
     fn start_sync(&mut self, index: usize) {

@@ -6,9 +6,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use simulator::{Mix, Options, Replicas, Summary};
 
-#[global_allocator]
-static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const FAILURES_SHOWN: usize = 30;
 
 /// Runs the real replica and gateway logic under a fake network, disk and clock.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use state::Moment;
-use wire::ServiceId;
+use wire::{GatewayId, ServiceId};
 
 use crate::edge::GATEWAYS;
 use crate::machine::MACHINES;
@@ -48,6 +48,8 @@ pub struct Datagram {
     pub service: ServiceId,
     pub from: usize,
     pub to: usize,
+    /// The gateway that it is sealed for. One that takes that one's place can't open it.
+    pub gateway: Option<GatewayId>,
     pub bytes: Bytes,
 }
 
@@ -76,7 +78,8 @@ impl World {
                 self.requests.note_delay(self.now, gateway, delay);
             }
             let bytes = self.perhaps_garbled(bytes.clone()).into();
-            self.after(delay, Event::Arrival(Datagram { service, from, to, bytes }));
+            let gateway = to.checked_sub(MACHINES).map(|it| self.edges[it].id);
+            self.after(delay, Event::Arrival(Datagram { service, from, to, gateway, bytes }));
         }
     }
 

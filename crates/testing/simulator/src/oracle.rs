@@ -8,8 +8,10 @@ use wire::{Durability, ServiceId, Term};
 use crate::Replicas;
 
 use crate::Failure;
-use crate::program::{Changes, Image};
-use crate::requests::RequestId;
+use crate::clients::MOST_CLIENTS;
+use crate::program::Step;
+use crate::requests::{RequestId, Requests};
+use crate::sandbox::{Changes, Image};
 
 /// An epoch's payload is just its id. The first stands for the empty image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +32,10 @@ struct Epoch {
     parent: EpochId,
     term: Reign,
     changes: Changes,
+    /// For each client, the newest request that has been carried out up to this epoch.
+    newest: [Option<RequestId>; MOST_CLIENTS],
+    /// The first one up to this epoch that was carried out too late. No client may learn of that history.
+    disorder: Option<String>,
     /// The latest epoch up to this one that followed an `fsync`.
     synced: EpochId,
     /// The machines that have had it, one bit each.
@@ -98,21 +104,51 @@ impl Oracle {
         std::iter::successors(Some(id), earlier).map(|id| &self.epoch(id).changes)
     }
 
+    pub fn changes(&self, id: EpochId) -> &Changes {
+        &self.epoch(id).changes
+    }
+
     pub fn image(&self, id: EpochId) -> Image {
-        let epoch = Some(id).filter(|id| *id < self.next_id()).unwrap_or_default();
-        let mut image =
-            Image { epoch, heap: self.epoch(epoch).changes.heap.clone(), records: Default::default() };
-        Vec::from_iter(self.lineage(epoch)).into_iter().rev().for_each(|it| it.apply_to(&mut image.records));
-        image
+        let basis = Some(id).filter(|id| *id < self.next_id()).unwrap_or_default();
+        let (mut records, changed) = Default::default();
+        Vec::from_iter(self.lineage(basis))
+            .into_iter()
+            .rev()
+            .for_each(|it| it.records.apply_to(&mut records));
+        Image { basis, heap: self.changes(basis).heap.clone(), records, changed }
     }
 
     /// In the history that clients have seen, the latest first.
-    #[expect(dead_code, reason = "no mix has clients that abort yet")]
     pub fn carried_out(&self) -> impl Iterator<Item = RequestId> {
-        self.lineage(self.visible).flat_map(|it| it.carried_out.iter().rev().copied())
+        self.lineage(self.visible)
+            .flat_map(|it| it.deeds.carried_out.iter().rev().map(|(request, _)| *request))
     }
 
-    pub fn next_id(&self) -> EpochId {
+    /// The program's [phase](crate::program::Heap::phase) in that history.
+    pub fn phase(&self) -> u32 {
+        self.changes(self.visible).heap.phase
+    }
+
+    pub fn steps_until(&self, id: EpochId) -> Vec<Step> {
+        let mut steps = Vec::from_iter(self.lineage(id).flat_map(|it| it.deeds.steps.iter().rev().copied()));
+        steps.reverse();
+        steps
+    }
+
+    /// Of an epoch that has just been cut.
+    pub fn check_order(&mut self, id: EpochId, requests: &Requests) {
+        let Epoch { newest, disorder, .. } = self.epoch(self.changes(id).basis);
+        let (mut newest, mut disorder) = (*newest, disorder.clone());
+        for &(request, client) in &self.changes(id).deeds.carried_out {
+            disorder = disorder
+                .or_else(|| newest.iter().flatten().find_map(|it| requests.check_order(request, *it).err()));
+            newest[client] = newest[client].max(Some(request));
+        }
+        let epoch = &mut self.epochs[id.0 as usize];
+        (epoch.newest, epoch.disorder) = (newest, disorder);
+    }
+
+    fn next_id(&self) -> EpochId {
         EpochId(self.epochs.len() as u32)
     }
 
@@ -128,7 +164,7 @@ impl Oracle {
         // A garbled message can leave an image that names an epoch yet to come, which would be its own ancestor.
         let parent = if parent.0 < id.0 { parent } else { EpochId::default() };
         let synced = if synced { id } else { self.epoch(parent).synced };
-        self.epochs.push(Epoch { parent, term, changes, synced, memories: 1 << machine, disks: 0 });
+        self.epochs.push(Epoch { parent, term, changes, synced, memories: 1 << machine, ..Epoch::default() });
         id
     }
 
@@ -250,7 +286,7 @@ impl Oracle {
         self.is_outdated.range_mut(service..).for_each(|(_, is_outdated)| *is_outdated = true);
         self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
         self.show(id, "clients saw two histories");
-        self.epoch(id).changes.heap.wrong.clone().into_iter().for_each(|wrong| self.fail(wrong));
+        self.epoch(id).disorder.clone().into_iter().for_each(|wrong| self.fail(wrong));
     }
 
     /// A replica takes this epoch for committed.

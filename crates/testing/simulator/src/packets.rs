@@ -1,10 +1,13 @@
 //! What the service and its clients say over TCP, and the mark by which the oracle knows a packet's epoch.
 
+use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bytes::Bytes;
 use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket};
+use state::Journey;
 use tcp::{Config, Stack};
+use wire::packet::Headers;
 
 use crate::clients::MOST_CLIENTS;
 use crate::oracle::EpochId;
@@ -54,4 +57,32 @@ pub fn payload(packet: &[u8]) -> &[u8] {
 
 pub fn requests_in(packet: &[u8]) -> impl Iterator<Item = RequestId> {
     payload(packet).as_chunks().0.iter().map(|id| RequestId(u32::from_le_bytes(*id)))
+}
+
+/// A packet in a few words, for a trace.
+pub struct Shown<'a>(pub &'a [u8]);
+
+impl fmt::Display for Shown<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Some((headers, segment)) = Headers::of(self.0).and_then(|it| Some((it, it.tcp?))) else {
+            return write!(out, "no segment");
+        };
+        let flags = [(segment.syn, " SYN"), (segment.fin, " FIN"), (segment.reset, " RST")];
+        write!(out, "{} > {}", headers.source, headers.destination)?;
+        flags.iter().filter(|it| it.0).try_for_each(|it| out.write_str(it.1))?;
+        let step = if headers.source == SERVICE { ANSWER / REQUEST } else { 1 };
+        requests_in(self.0).step_by(step).try_for_each(|it| write!(out, " #{}", it.0))
+    }
+}
+
+pub struct ShownJourney(pub Journey);
+
+impl fmt::Display for ShownJourney {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Journey { waited, doubt, elapsed, is_repeat, is_stale, is_overtaken, .. } = self.0;
+        let [waited, doubt, elapsed] = [waited, doubt, elapsed].map(|it| it.as_millis());
+        write!(out, "waited {waited}, doubt {doubt}, elapsed {elapsed}")?;
+        let flags = [(is_repeat, ", repeat"), (is_stale, ", stale"), (is_overtaken, ", overtaken")];
+        flags.iter().filter(|it| it.0).try_for_each(|it| out.write_str(it.1))
+    }
 }

@@ -1,188 +1,233 @@
-//! The service's program, on our real TCP. It answers each request, and pushes messages to the listener.
+//! The service's program, and its kernel around our real TCP. It answers each request, and pushes messages to the listener.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
+use operations::{Event, Operation, OperationId, Outcome, Request};
 use rand::Rng;
-use state::{Journey, MemoryRecords, Moment, RecordKey, RecordSink, Saved};
-use tcp::{Error, Family, Mark, Protocol, SocketId, Stack};
+use rand::rngs::SmallRng;
+use state::{Moment, RecordSource, Saved};
+use tcp::{Error, Family, Options, Protocol, SocketId, Stack};
 
-use crate::clients::{LISTENER, MOST_CLIENTS};
-use crate::oracle::EpochId;
+use crate::clients::LISTENER;
 use crate::packets::{self, ANSWER, PUSH, REQUEST, SERVICE};
-use crate::requests::{RequestId, Requests};
+use crate::requests::RequestId;
 
-/// How often the listener is sent a message that it didn't ask for.
+/// The listener is sent a message that it didn't ask for at least this often.
 pub const PUSH_INTERVAL: Duration = Duration::from_millis(400);
-/// The program looks at its clock this often.
-pub const TICK: Duration = Duration::from_millis(100);
+/// The longest that the program takes to end at its stop signal, unless it ignores that.
+const TIME_TO_END: Duration = Duration::from_millis(60);
 const BACKLOG: u32 = 128;
 
-/// The program's own memory.
+/// How the program takes its input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Temper {
+    /// It carries out each request as soon as TCP has it.
+    Prompt,
+    /// It takes all that has come together in an order of its own, as a server with `poll` or threads does.
+    Polling,
+    /// It is prompt, and has a thread that never sleeps.
+    Restless,
+}
+
+/// One version of the program, with its files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Release {
+    pub number: u8,
+    pub ignores_signals: bool,
+}
+
+/// What may happen to the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Started(u8),
+    Signalled,
+    Killed,
+    Ended,
+    Rebased(u8),
+}
+
+/// All that an epoch saves besides records.
 #[derive(Clone, Default)]
 pub struct Heap {
+    /// Counts the program's starts and its ends, so it is odd while the program runs.
+    pub phase: u32,
+    release: Release,
+    /// The number of the release whose files it has.
+    files: u8,
+    ends_at: Option<Moment>,
+    pub status: i32,
+    /// The kernel carries out each operation once.
+    done: BTreeSet<OperationId>,
     listener: Option<SocketId>,
     /// Each with its client, in the order in which they were accepted.
     connections: Vec<(SocketId, usize)>,
     subscriber: Option<SocketId>,
-    /// For each client, the newest request that has been carried out.
-    newest: [Option<RequestId>; MOST_CLIENTS],
-    /// The first thing in this history that no client may learn of.
-    pub wrong: Option<String>,
+    pub cut_at: Moment,
 }
 
-/// What an epoch saves.
+impl Heap {
+    pub fn is_running(&self) -> bool {
+        !self.phase.is_multiple_of(2)
+    }
+}
+
+/// What the program has done in one epoch.
 #[derive(Default)]
-pub struct Changes {
-    /// The epoch that they are changes to.
-    pub basis: EpochId,
-    pub heap: Heap,
-    pub carried_out: Vec<RequestId>,
-    records: Vec<(RecordKey, Option<Box<[u8]>>)>,
-}
-
-impl Changes {
-    pub fn apply_to(&self, image: &mut MemoryRecords) {
-        for (key, value) in &self.records {
-            match value {
-                Some(value) => image.put(*key, value),
-                None => image.delete(*key),
-            }
-        }
-    }
-}
-
-impl RecordSink for Changes {
-    fn put(&mut self, key: RecordKey, value: &[u8]) {
-        self.records.push((key, Some(value.into())));
-    }
-
-    fn delete(&mut self, key: RecordKey) {
-        self.records.push((key, None));
-    }
-}
-
-/// The whole state as of an epoch.
-pub struct Image {
-    pub epoch: EpochId,
-    pub heap: Heap,
-    pub records: MemoryRecords,
+pub struct Deeds {
+    /// Each with its client.
+    pub carried_out: Vec<(RequestId, usize)>,
+    pub steps: Vec<Step>,
+    /// Whether TCP was given one, be it only a repeat.
+    pub has_request: bool,
 }
 
 /// Its clock is the true one, which no failover turns back.
 pub struct Program {
     pub stack: Stack,
-    /// Those of the open epoch.
-    pub changes: Changes,
-    is_new: bool,
+    pub heap: Heap,
+    pub deeds: Deeds,
+    pub events: Vec<Event>,
+    /// Whether the next cut is to tell of the program's end.
+    pub owes_exit: bool,
     next_push: Moment,
+    random: SmallRng,
 }
 
 impl Program {
-    pub fn start(now: Moment, image: &Image, resets_connections: bool, random: &mut impl Rng) -> Self {
-        let mut heap = image.heap.clone();
-        let mut stack = if heap.listener.is_some() {
-            let mut stack = Stack::load(&image.records).expect("a stack loads what it has saved");
-            stack.resume_after_takeover(now);
-            stack
-        } else {
-            let mut stack = packets::new_stack(*SERVICE.ip(), random.random());
-            let listener = *heap.listener.insert(stack.open(Protocol::Tcp, Family::V4));
-            stack
-                .bind(listener, SERVICE.into())
-                .and(stack.listen(listener, BACKLOG))
-                .expect("its port is free");
-            stack
-        };
-        if resets_connections {
-            stack.abort_all(now);
-        }
-        let changes = Changes { basis: image.epoch, heap, ..Changes::default() };
-        Self { stack, changes, is_new: true, next_push: now }
+    pub fn new(mut random: SmallRng) -> Self {
+        Self::around(packets::new_stack(*SERVICE.ip(), random.random()), Heap::default(), random)
     }
 
-    pub fn deliver(&mut self, now: Moment, packet: &[u8], journey: Journey) {
-        self.stack.receive_after(now, packet, journey);
+    pub fn restore(now: Moment, heap: Heap, records: &dyn RecordSource, random: SmallRng) -> Self {
+        let mut stack = Stack::load(records).expect("a stack loads what it has saved");
+        stack.resume_after_takeover(now);
+        Self { owes_exit: !heap.is_running(), ..Self::around(stack, heap, random) }
     }
 
-    /// Runs TCP's timers, and lets the program work until it has nothing left to read.
-    pub fn run(&mut self, now: Moment, requests: &Requests, random: &mut impl Rng) {
-        if self.stack.next_deadline().is_some_and(|at| at <= now) {
-            self.stack.advance(now);
+    fn around(stack: Stack, heap: Heap, random: SmallRng) -> Self {
+        let (deeds, events, owes_exit, next_push) = Default::default();
+        Self { stack, heap, deeds, events, owes_exit, next_push, random }
+    }
+
+    pub fn start(&mut self, release: Release) {
+        let heap = &mut self.heap;
+        assert!(!heap.is_running(), "two programs run at once");
+        assert!(heap.phase == 0 || heap.files == release.number, "a program is started on another's files");
+        (heap.phase, heap.release, heap.files, self.owes_exit) =
+            (heap.phase + 1, release, release.number, false);
+        let options = Options { reuse_address: true, ..Options::default() };
+        let listener = *heap.listener.insert(self.stack.open_with(Protocol::Tcp, Family::V4, options));
+        self.stack
+            .bind(listener, SERVICE.into())
+            .and(self.stack.listen(listener, BACKLOG))
+            .expect("its port is free");
+        self.deeds.steps.push(Step::Started(release.number));
+    }
+
+    pub fn end(&mut self, now: Moment, status: i32) {
+        let heap = &mut self.heap;
+        if heap.is_running() {
+            (heap.phase, heap.status, heap.ends_at, heap.subscriber) = (heap.phase + 1, status, None, None);
+            let sockets = heap.connections.drain(..).map(|(socket, _)| socket).chain(heap.listener.take());
+            sockets.for_each(|socket| self.stack.close(now, socket));
+            self.deeds.steps.push(Step::Ended);
+            self.owes_exit = true;
         }
+    }
+
+    pub fn operate(&mut self, now: Moment, Request { ticket, id, operation }: Request) {
+        let is_rebase = matches!(operation, Operation::Rebase { .. });
+        self.events
+            .push(Event::Answer(ticket, if is_rebase { Outcome::Kept(Vec::new()) } else { Outcome::Done }));
+        if !self.heap.done.insert(id) {
+            return;
+        }
+        match operation {
+            Operation::Terminate(_) => {
+                let ends = self.heap.is_running() && !self.heap.release.ignores_signals;
+                self.heap.ends_at = ends.then(|| now + self.random.random_range(Duration::ZERO..TIME_TO_END));
+                self.deeds.steps.push(Step::Signalled);
+            }
+            Operation::KillAll => {
+                self.deeds.steps.push(Step::Killed);
+                self.end(now, 137);
+            }
+            Operation::Rebase { listing } => {
+                assert!(!self.heap.is_running(), "files change under a program that runs");
+                self.heap.files = listing.hash.0[0];
+                self.deeds.steps.push(Step::Rebased(self.heap.files));
+            }
+            _ => {}
+        }
+    }
+
+    /// When the listener is due its next message, once it has all earlier ones.
+    fn push_at(&self) -> Option<Moment> {
+        self.heap.subscriber.filter(|it| self.stack.info(*it).unacknowledged == 0).and(Some(self.next_push))
+    }
+
+    pub fn deadline(&self, pushes: bool) -> Option<Moment> {
+        [self.stack.next_deadline(), self.heap.ends_at, self.push_at().filter(|_| pushes)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Does what is due by its timers and by TCP's.
+    pub fn advance(&mut self, now: Moment, pushes: bool) {
+        self.stack.advance(now);
+        if self.heap.ends_at.is_some_and(|at| at <= now) {
+            self.end(now, 0);
+        }
+        if let Some(socket) =
+            self.heap.subscriber.filter(|_| pushes && self.push_at().is_some_and(|at| at <= now))
+        {
+            self.next_push = now + self.random.random_range(PUSH_INTERVAL * 3 / 4..PUSH_INTERVAL);
+            self.answer(now, socket, PUSH);
+        }
+    }
+
+    /// Works until it has nothing left to read. Of what has come together, it takes the newest connection's first.
+    pub fn serve(&mut self, now: Moment) {
         if self.stack.next_event().is_none() {
             return;
         }
-        let heap = &mut self.changes.heap;
-        while let Some((socket, peer)) = heap.listener.and_then(|it| self.stack.accept(it).ok()) {
-            let std::net::IpAddr::V4(peer) = peer.ip() else { unreachable!("clients have IPv4 addresses") };
-            heap.connections.push((socket, packets::client_at(peer).expect("only clients call")));
+        while let Some((socket, peer)) = self.heap.listener.and_then(|it| self.stack.accept(it).ok()) {
+            let IpAddr::V4(peer) = peer.ip() else { unreachable!("clients have IPv4 addresses") };
+            self.heap.connections.push((socket, packets::client_at(peer).expect("only clients call")));
         }
-        let mut connections = std::mem::take(&mut heap.connections);
-        // As a server with `poll` may, it takes what has come together in the worst order.
-        connections.reverse();
-        connections.retain(|(socket, client)| self.serve(now, *socket, *client, requests, random));
-        connections.reverse();
-        self.changes.heap.connections = connections;
+        for index in (0..self.heap.connections.len()).rev() {
+            let (socket, client) = self.heap.connections[index];
+            if !self.read(now, socket, client) {
+                self.heap.connections.remove(index);
+                self.heap.subscriber.take_if(|it| *it == socket);
+                self.stack.close(now, socket);
+            }
+        }
         while self.stack.next_event().is_some() {}
     }
 
     /// Returns whether the connection stays open.
-    fn serve(
-        &mut self,
-        now: Moment,
-        socket: SocketId,
-        client: usize,
-        requests: &Requests,
-        random: &mut impl Rng,
-    ) -> bool {
+    fn read(&mut self, now: Moment, socket: SocketId, client: usize) -> bool {
         let mut bytes = [0; REQUEST];
         loop {
             match self.stack.recv(now, socket, &mut bytes) {
                 Ok(read) if read.copied == REQUEST => {}
-                Err(Error::WouldBlock) => return true,
-                _ => {
-                    self.changes.heap.subscriber.take_if(|it| *it == socket);
-                    self.stack.close(now, socket);
-                    return false;
-                }
+                outcome => return outcome == Err(Error::WouldBlock),
             }
-            let (request, heap) = (RequestId(u32::from_le_bytes(bytes)), &mut self.changes.heap);
-            let wrong = heap.newest.iter().flatten().find_map(|it| requests.check_order(request, *it).err());
-            heap.wrong = heap.wrong.take().or(wrong);
-            heap.newest[client] = heap.newest[client].max(Some(request));
-            heap.subscriber = (client == LISTENER).then_some(socket).or(heap.subscriber);
-            self.changes.carried_out.push(request);
-            self.answer(now, socket, request, random);
+            let request = RequestId(u32::from_le_bytes(bytes));
+            self.heap.subscriber = (client == LISTENER).then_some(socket).or(self.heap.subscriber);
+            self.deeds.carried_out.push((request, client));
+            self.answer(now, socket, request);
         }
     }
 
-    fn answer(&mut self, now: Moment, socket: SocketId, request: RequestId, random: &mut impl Rng) {
+    fn answer(&mut self, now: Moment, socket: SocketId, request: RequestId) {
         let answer: [u8; ANSWER] =
-            (u64::from(request.0) | u64::from(random.random::<u32>()) << 32).to_le_bytes();
+            (u64::from(request.0) | u64::from(self.random.random::<u32>()) << 32).to_le_bytes();
         // Its client may have reset the connection, which the next read shows.
         let _ = self.stack.send(now, socket, &answer, None);
-    }
-
-    pub fn tick(&mut self, now: Moment, random: &mut impl Rng) {
-        let has_all = |socket: &SocketId| self.stack.info(*socket).unacknowledged == 0;
-        if let Some(socket) = self.changes.heap.subscriber.filter(|it| now >= self.next_push && has_all(it)) {
-            self.next_push = now + (PUSH_INTERVAL - TICK);
-            self.answer(now, socket, PUSH, random);
-        }
-    }
-
-    pub fn has_output(&self) -> bool {
-        self.is_new || self.stack.wants_cut()
-    }
-
-    /// Ends the open epoch, which gets that id. Its packets are to be held.
-    pub fn cut(&mut self, now: Moment, id: EpochId) -> (Changes, Vec<Bytes>, Mark) {
-        let mut output = Vec::new();
-        let mark = self.stack.transmit(now, &mut |packet| output.push(packets::marked(packet, id)));
-        self.stack.save_changes(&mut self.changes);
-        let next = Changes { basis: id, heap: self.changes.heap.clone(), ..Changes::default() };
-        self.is_new = false;
-        (std::mem::replace(&mut self.changes, next), output, mark)
     }
 }

@@ -62,6 +62,10 @@ pub enum Mix {
     LostEtcd,
     /// One, among the usual faults and long outages. The controller replaces lost machines and carries out drains.
     Repairs,
+    /// None. Clients give requests up and write again, while nodes and gateways stand still or lag.
+    OldBytes,
+    /// None. The service is stopped, started, updated and removed, and its primary fails at some step of each.
+    Lives,
 }
 
 /// What has been done to disks since the service was last protected.
@@ -88,7 +92,7 @@ impl Ruin {
             Mix::OneDisk | Mix::Recoveries | Mix::Repairs => self.count == 0,
             Mix::OldAndEmpty => wipe || self.roll_backs == 0,
             Mix::OldDisks => true,
-            Mix::SlowSyncs | Mix::LostEtcd => false,
+            Mix::SlowSyncs | Mix::LostEtcd | Mix::OldBytes | Mix::Lives => false,
         }
     }
 }

@@ -8,6 +8,7 @@ use control::placement::Timeouts;
 use detector::ThreadState;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use state::Moment;
 
 use crate::edge::GATEWAYS;
 use crate::faults::{Fault, isolation};
@@ -42,6 +43,12 @@ impl World {
             return self.roll_back_the_only_other_copy();
         } else if self.options.mix == Mix::SlowSyncs {
             return self.restart_on_slow_disks();
+        } else if self.options.mix == Mix::Lives {
+            return self.change_the_service();
+        } else if self.options.mix == Mix::OldBytes {
+            self.meet_impatient_clients()?;
+            self.storm()?;
+            return self.check_no_repeats();
         }
         if self.options.mix == Mix::Usual {
             self.lone_fault()?;
@@ -55,6 +62,7 @@ impl World {
         if self.options.mix == Mix::Usual {
             self.ending()?;
         }
+        self.check_no_repeats()?;
         self.fall_silent()
     }
 
@@ -164,9 +172,9 @@ impl World {
     fn storm(&mut self) -> Result<(), Failure> {
         let mean_gap =
             Duration::from_millis(*[30, 300, 1000].choose(&mut self.random).expect("three choices"));
-        let is_usual = self.options.mix == Mix::Usual;
+        let is_usual = matches!(self.options.mix, Mix::Usual | Mix::OldBytes);
         let draw = match self.options.mix {
-            Mix::Usual | Mix::Repairs => Self::draw_fault,
+            Mix::Usual | Mix::Repairs | Mix::OldBytes => Self::draw_fault,
             Mix::Recoveries | Mix::LostEtcd => Self::draw_fault_of_control,
             _ => Self::draw_ruinous_fault,
         };
@@ -229,6 +237,16 @@ impl World {
         self.await_protection()?;
         self.run_for(Duration::from_millis(500))?;
         self.check_stalls("the storm's end").map(drop)
+    }
+
+    /// Until each client has had a message since then, which must come in time. Returns the longest stall.
+    pub fn await_answers(&mut self, since: Moment, cause: &str) -> Result<Duration, Failure> {
+        self.clients.iter_mut().for_each(|client| client.restart_timing(since));
+        self.run_for(LOOK)?;
+        while self.clients.iter().any(|it| it.has_waited_since(since)) && self.now <= since + STALL_LIMIT {
+            self.run_for(LOOK)?;
+        }
+        self.check_stalls(cause)
     }
 
     pub fn check_stalls(&self, cause: &str) -> Result<Duration, Failure> {

@@ -19,11 +19,13 @@ use crate::control::{Controller, REVIEW_INTERVAL};
 use crate::daemon;
 use crate::edge::{Edge, GATEWAYS};
 use crate::etcd::Etcd;
-use crate::faults::Damage;
+use crate::faults::{Damage, Fault};
 use crate::groups::Group;
+use crate::lives::{Traps, Wish};
 use crate::machine::{Happening, MACHINES, Machine};
 use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
+use crate::program::Temper;
 use crate::requests::{RequestId, Requests};
 use crate::ruin::Ruin;
 use crate::slow_syncs::SyncChain;
@@ -55,6 +57,7 @@ pub struct Setup {
     pub think_time: Duration,
     /// What the daemons make of their primaries.
     pub activity: Activity,
+    pub temper: Temper,
 }
 
 impl Setup {
@@ -78,38 +81,43 @@ impl Setup {
             copy_time: Duration::from_millis(pick(&[20, 600])),
             think_time: Duration::from_millis(pick(&[40, 100, 300])),
             activity: if has_pulses { Activity::Brisk } else { Activity::Usual },
+            temper: Temper::Prompt,
         }
     }
 }
 
-/// A host's monotonic clock, which starts anywhere and runs up to half a percent fast or slow.
+/// A host's monotonic clock, which starts anywhere and runs fast or slow.
 #[derive(Clone, Copy, Default)]
 pub struct Clock {
     booted: Moment,
     first_reading: u64,
-    drift_per_mille: i64,
+    /// In parts of [`Self::PARTS`].
+    drift: i64,
 }
 
 impl Clock {
-    pub fn boot(now: Moment, random: &mut StdRng) -> Self {
-        Self {
-            booted: now,
-            first_reading: random.random_range(0..1 << 36),
-            drift_per_mille: random.random_range(-5..=5),
-        }
+    const PARTS: u64 = 10_000;
+
+    /// The order of input is promised for clocks within 0.1% of each other. Other mixes have ten times that.
+    pub fn boot(now: Moment, mix: Mix, random: &mut StdRng) -> Self {
+        let drift = random.random_range(-5..=5) * if mix == Mix::OldBytes { 1 } else { 10 };
+        Self { booted: now, first_reading: random.random_range(0..1 << 36), drift }
     }
 
     pub fn read(self, now: Moment) -> Moment {
-        Moment(self.first_reading + (now.0 - self.booted.0) * self.rate() / 1000)
+        Moment(self.first_reading + (now.0 - self.booted.0) * self.rate() / Self::PARTS)
     }
 
     /// The true time at which the clock shows `reading`.
     pub fn when(self, reading: Moment) -> Moment {
-        Moment(self.booted.0 + (reading.0.saturating_sub(self.first_reading) * 1000).div_ceil(self.rate()))
+        Moment(
+            self.booted.0
+                + (reading.0.saturating_sub(self.first_reading) * Self::PARTS).div_ceil(self.rate()),
+        )
     }
 
     fn rate(self) -> u64 {
-        (1000 + self.drift_per_mille) as u64
+        Self::PARTS.saturating_add_signed(self.drift)
     }
 }
 
@@ -133,6 +141,8 @@ pub enum Event {
     Placement(usize),
     /// The controller looks at the service.
     Review,
+    /// It lasts a while.
+    Strike(Fault),
     Repair(Damage),
     /// This machine is in the middle of something.
     Ambush(usize),
@@ -153,7 +163,7 @@ impl Event {
             | Self::ClientTurn(_)
             | Self::Heartbeats
             | Self::Repair(_) => None,
-            Self::Review | Self::Ambush(_) => None,
+            Self::Review | Self::Strike(_) | Self::Ambush(_) => None,
         }
     }
 }
@@ -184,6 +194,8 @@ pub struct World {
     /// Every packet makes the sandbox fail.
     pub is_poisoned: bool,
 
+    pub wish: Wish,
+    pub traps: Traps,
     pub controller: Controller,
     pub etcd: Etcd,
     pub etcd_backup: Etcd,
@@ -225,7 +237,11 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let setup = Setup::draw(seed.is_multiple_of(2) == options.swaps_pulses, &mut random);
-        let setup = if options.mix == Mix::SlowSyncs { setup.with_slow_syncs(&mut random) } else { setup };
+        let setup = match options.mix {
+            Mix::SlowSyncs => setup.with_slow_syncs(&mut random),
+            Mix::OldBytes => Setup { limits: Limits::default(), ..setup },
+            _ => setup,
+        };
         let mut world = Self {
             options,
             setup,
@@ -235,6 +251,8 @@ impl World {
             scheduled: 0,
             service: FIRST_ID,
             other_groups: BTreeMap::new(),
+            wish: Wish::default(),
+            traps: Traps::default(),
             controller: Controller::new(),
             etcd: Etcd::default(),
             etcd_backup: Etcd::default(),
@@ -272,10 +290,9 @@ impl World {
             summary: Summary::default(),
         };
         world.trace(format_args!("{setup:?}"));
-        world
-            .machines
-            .iter_mut()
-            .for_each(|machine| machine.clock = Clock::boot(Moment::default(), &mut world.random));
+        world.machines.iter_mut().for_each(|machine| {
+            machine.clock = Clock::boot(Moment::default(), options.mix, &mut world.random)
+        });
         (0..GATEWAYS).for_each(|index| world.start_gateway(index));
         for manner in [Manner::Patient, Manner::Patient, Manner::Listening] {
             world.add_client(manner, Duration::ZERO);
@@ -358,6 +375,7 @@ impl World {
                 self.review_record();
                 self.after(REVIEW_INTERVAL, Event::Review);
             }
+            Event::Strike(fault) => self.inflict_for_a_while(fault),
             Event::Repair(damage) => self.repair(damage),
             Event::Ambush(machine) => self.ambush(machine),
         }
@@ -369,11 +387,15 @@ impl World {
 
     pub fn trace(&self, what: Arguments) {
         if self.options.trace {
-            println!("{:9.4} {what}", self.now.0 as f64 / 1e9);
+            trace(self.now, what);
         }
     }
 
     pub fn trace_traffic(&self, from: usize, to: usize, message: &impl Debug) {
         self.trace(format_args!("    {from} > {to} {message:?}"));
     }
+}
+
+pub fn trace(now: Moment, what: Arguments) {
+    println!("{:9.4} {what}", now.0 as f64 / 1e9);
 }

@@ -1,5 +1,7 @@
 //! Some hundreds of seeds, and proof that the checks can fail.
 
+use std::collections::BTreeSet;
+
 use sabotage::Bug;
 use simulator::{Mix, Options, Replicas, Summary, run, run_all};
 
@@ -55,6 +57,22 @@ fn one_history_answers_through_recoveries_though_gateways_or_etcd_forget() {
 fn every_promise_holds_while_the_controller_replaces_lost_machines_and_drains_others() {
     let runs = passing(0..60, Options { mix: Mix::Repairs, ..Options::default() });
     assert!(runs.iter().map(|run| run.moves).sum::<u64>() > runs.len() as u64);
+}
+
+#[test]
+fn no_aborted_request_follows_a_newer_one_and_no_fault_of_a_node_loses_a_last_request() {
+    let runs = passing(0..150, Options { mix: Mix::OldBytes, ..Options::default() });
+    assert!(runs.iter().map(|run| run.last_requests).sum::<u64>() > runs.len() as u64);
+}
+
+#[test]
+fn each_step_of_a_stop_an_update_and_a_removal_is_taken_once_wherever_a_failover_comes() {
+    let runs = passing(0..100, Options { mix: Mix::Lives, ..Options::default() });
+    let stages = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.failed_stages));
+    assert_eq!(
+        stages,
+        ["running", "awaiting restart", "exited", "stopping", "stopped", "rebasing", "closing"].into()
+    );
 }
 
 #[test]
@@ -169,9 +187,29 @@ fn garbled_messages_cause_no_panic() {
 
 /// The bug must make some seed fail with this complaint.
 fn assert_caught(bug: Bug, complaint: &str) {
+    assert_caught_in(Mix::Usual, bug, complaint);
+}
+
+fn assert_caught_in(mix: Mix, bug: Bug, complaint: &str) {
     sabotage::choose(bug);
-    let is_caught = |seed| run(seed, Options::default()).is_err_and(|failure| failure.0.contains(complaint));
+    let is_caught =
+        |seed| run(seed, Options { mix, ..Options::default() }).is_err_and(|it| it.0.contains(complaint));
     assert!((0..1000).any(is_caught), "nothing noticed {bug:?}");
+}
+
+#[test]
+fn a_confirmed_write_that_two_frozen_gateways_undo_is_caught() {
+    assert_caught_in(Mix::OldBytes, Bug::FrozenInputCountsAsEarly, "was put behind");
+}
+
+#[test]
+fn an_old_write_that_an_overtaken_answer_to_a_probe_releases_is_caught() {
+    assert_caught_in(Mix::OldBytes, Bug::BelieveOvertakenAnswer, "was put behind");
+}
+
+#[test]
+fn steps_that_breed_steps_are_caught() {
+    assert_caught_in(Mix::OldBytes, Bug::StepsBreedSteps, "went on timing out");
 }
 
 #[test]

@@ -36,7 +36,9 @@ struct Connection {
 impl Connection {
     /// Returns whether the segment agrees with all before it.
     fn hear(&mut self, now: Moment, segment: Segment, payload: &[u8]) -> bool {
-        let covers = |(end, _): &mut (TcpSeqNumber, Bytes)| segment.ack.is_some_and(|ack| ack >= *end);
+        // It may be of an earlier connection from the same port.
+        let ack = segment.ack.filter(|ack| self.sent.is_some_and(|sent| *ack <= sent));
+        let covers = |(end, _): &mut (TcpSeqNumber, Bytes)| ack.is_some_and(|ack| ack >= *end);
         while self.unacknowledged.pop_front_if(covers).is_some() {
             self.timeout = (!self.unacknowledged.is_empty()).then_some((now + FIRST_TIMEOUT, FIRST_TIMEOUT));
         }

@@ -20,12 +20,13 @@ use crate::program::PUSH_INTERVAL;
 use crate::requests::RequestId;
 use crate::world::{Event, World};
 
-pub const MOST_CLIENTS: usize = 6;
+pub const MOST_CLIENTS: usize = 14;
 /// This client sends one request, and then only listens.
 pub const LISTENER: usize = 2;
 const WINDOW: usize = 4;
 /// A client that aborts keeps so many connections, so that it can write again while no handshake gets through.
 const POOL: usize = 4;
+const ENDED: &str = "saw its connection end";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Manner {
@@ -33,7 +34,6 @@ pub enum Manner {
     Patient,
     Listening,
     /// It has one. After this long it resets that connection, and writes again on another.
-    #[expect(dead_code, reason = "no mix has clients that abort yet")]
     Impatient(Duration),
     /// It sends a last request and a reset together.
     Parting,
@@ -48,6 +48,8 @@ pub struct Client {
     pub is_quiet: bool,
     host: Host,
     ports: Vec<Port>,
+    /// The program's, as far as anyone had seen when it opened its first connection.
+    phase: u32,
     /// How many requests it has made that wait for a connection to open.
     unsent: usize,
     has_asked: bool,
@@ -69,6 +71,7 @@ impl Client {
             is_quiet: false,
             host: Host::new(number, secret),
             ports: Vec::new(),
+            phase: 0,
             unsent: 0,
             has_asked: false,
             unanswered: VecDeque::new(),
@@ -89,9 +92,12 @@ impl Client {
         self.waiting_since = self.waiting_since.map(|since| since.max(now));
     }
 
-    #[expect(dead_code, reason = "no mix has clients that abort yet")]
     pub fn has_waited_since(&self, moment: Moment) -> bool {
         self.waiting_since.is_some_and(|since| since <= moment)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.ports.iter().any(|port| self.host.is_open(*port))
     }
 
     /// For when the client's own way to a gateway was broken, which no promise covers.
@@ -111,7 +117,7 @@ impl Client {
     /// Returns how many answers it has read, or what was wrong with one.
     fn read(&mut self, now: Moment, port: Port) -> Result<u64, &'static str> {
         let mut count = 0;
-        while let Some(request) = self.host.read(now, port).map_err(|_| "saw its connection end")? {
+        while let Some(request) = self.host.read(now, port).map_err(|_| ENDED)? {
             if request != PUSH && self.unanswered.pop_front().is_none_or(|(asked, ..)| asked != request) {
                 return Err("got an answer out of turn");
             }
@@ -178,6 +184,9 @@ impl World {
             client.waiting_since = client.waiting_since.filter(|_| !client.aborts() || under_way > 0);
             return;
         }
+        if client.ports.is_empty() {
+            client.phase = self.oracle.phase();
+        }
         while client.ports.len() < if client.aborts() { POOL } else { 1 } {
             let may_choose = client.aborts() && self.setup.shared_gateways;
             let gateway =
@@ -227,6 +236,13 @@ impl World {
         };
         match outcome {
             Ok(count) => self.summary.answers += count,
+            // The program has ended since, or had not yet started again.
+            Err(ENDED)
+                if self.oracle.phase() > client.phase.max(1)
+                    || client.phase > 0 && client.phase.is_multiple_of(2) =>
+            {
+                self.reconnect(index)
+            }
             Err(wrong) => {
                 self.oracle.fail(format!("client {index} {wrong}"));
                 self.reconnect(index);

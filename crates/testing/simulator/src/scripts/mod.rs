@@ -137,6 +137,8 @@ fn two_old_disks_do_not_pass_for_sound_once_a_deposed_primary_has_fed_them() {
         world.run_for(2 * SECOND).unwrap();
         let old_disks = (0..3).filter(|it| *it != deposed).map(Fault::RollBack);
         let damage = world.strike(old_disks.chain((0..GATEWAYS).map(Fault::KillGateway)));
+        // A message that is still on its way would tell a new gateway how far the log had come.
+        world.run_for(SECOND / 100).unwrap();
         damage.into_iter().chain(cut).for_each(|it| world.repair(it));
         world.run_for(4 * SECOND).unwrap();
         world.strike([0, 1, 2].map(Fault::PowerCut));
