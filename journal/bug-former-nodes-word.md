@@ -19,7 +19,7 @@
 - **A gateway that had been off** during the recovery was their witness, and served them, though the other was up: that took them for strangers, and told them nothing. An independent check of founding found that.
   It now shows its record to any node that speaks in a timeline that has ended, which stops the two. Test: `a_former_node_is_shown_the_record_*`, in `gateway`. A stranger can so learn how far a recovered or imported service's log has come.
 - **Open.** Until they speak to such a gateway, or if there is none, they are the [two services](../docs/replication.md#limits) that a recovery can leave. With all who know better silent, nothing tells them from two survivors.
-  A gateway that has once heard of the recovery [keeps it on disk](bug-recovery-that-strikes-later.md), so it takes one that has been away ever since, or was wiped. Test: `security::impostors::nor_can_they_through_a_gateway_*`.
+  A gateway that has once heard of the recovery [keeps it on disk](bug-recovery-that-strikes-later.md), so it takes one that has been away ever since, or was wiped. Test: `security::impostors::a_pair_can_not_pose_as_the_service_through_a_gateway_that_was_off_when_the_recovery_began`.
 - **Why no fix is possible.** Let a partition have the two nodes and a gateway on one side, and etcd and the third node on the other.
   The first side sees just what it would if etcd and one node had died, and then `no-etcd-needed` and `one-fault` say that it serves. So it can wait neither for etcd nor for the third node, and any other gateway may be dead too (`gateway-loss`).
   The second side sees just what it would if the first had burnt down, and `recover --accept-loss` is there to go on from that (`no-silent-loss`). No message passes, so both serve. Only the operator can tell the cases apart, and the order is their word on that.

@@ -10,7 +10,7 @@
   Now a group of another size than its placement goes to that in one step, and before then replaces only a voter that isn't current. So such a drain waits for all newcomers. Test: `a_drain_during_growth_*`.
 - **A silent voter.** A further check paused the drained node for 2 s. Its seat then went as before, and a lost rack held the service. Replicas don't know racks, so the placement's order now tells them:
   the controller keeps its first three members in different racks, and only those can take one of three seats. So a drain's seat no longer waits for the other newcomers either.
-  Tests: `nor_does_a_drained_voter_*` and `a_drained_voter_gives_its_seat_*` in `replica`, and `the_first_three_of_five_*` in `control`. It costs a lost voter's seat a wait for one particular newcomer.
+  Tests: `a_drained_voter_that_falls_silent_gives_no_seat_of_three_to_a_fourth_copy` and `a_drained_voter_gives_its_seat_*` in `replica`, and `the_first_three_of_five_*` in `control`. It costs a lost voter's seat a wait for one particular newcomer.
 - **Weighed.** Racks in the message that carries a placement. That changes the protocol, and every replica would have to repeat the controller's choice.
 
 ## Two replacements at once

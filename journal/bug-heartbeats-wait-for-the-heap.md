@@ -1,6 +1,6 @@
 # A full machine fell silent, since its heartbeats waited for the heap's lock
 
-- **Showed.** In `drains::so_is_every_node_of_a_full_cluster_of_six`, on [cores that were mostly taken away](bug-drain-without-cores.md). Nodes logged "heartbeats were held up", for up to 696 ms, though the thread had woken on time.
+- **Showed.** In `drains::draining_each_node_of_a_full_cluster_of_six_harms_no_client`, on [cores that were mostly taken away](bug-drain-without-cores.md). Nodes logged "heartbeats were held up", for up to 696 ms, though the thread had woken on time.
   Beyond 200 ms their peers suspected all of their busy primaries at once. In one run the three longest stalls, of 3.5 to 4.3 s, each had such a suspicion in their first second.
 - **Cause.** The heartbeats' thread runs in real time and takes none of our locks, but it allocates. Each sample in which it was blocked had it waiting for the lock of the C library's main arena.
   An ordinary thread held that, and was waiting for a core.

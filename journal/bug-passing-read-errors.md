@@ -23,7 +23,7 @@
 - **Showed.** An independent check of the stores, by a model, gave one block of the page file `EIO` on two replicas for 25 s after a power cut. Both stores stayed aside, in 2 runs of 2.
 - **Cause.** Only a start's own verdict left the note by which a store is put back. And if the third replica was the primary, it gave the empty ones a copy at once. That ended their second chance, though without a majority they could get no seat.
 - **Fix.** The page file's verdict leaves the note too. The second chance lasts until the replica has a seat. A copy that it has got is set aside in its turn, so a recovery loses nothing by the exchange.
-- **Tests.** `read_errors::so_are_stores_*` and `so_they_are_*`, and `a_page_that_stays_unreadable_*` in `image`.
+- **Tests.** `read_errors::stores_with_a_page_that_could_not_be_read_for_long_are_used_once_it_can` and `stores_with_a_page_that_for_long_only_the_primary_could_read_are_used_once_they_can`, and `a_page_that_stays_unreadable_*` in `image`.
 - **Cost.** A node may hold one more copy until its replica is repaired.
 - **Left.** A process that starts with a copy can't tell whether that has ever had a seat, and so puts nothing back. `recover` still reads the old store.
   An independent check, by a model, showed that in both modes: the service still held 25 s after the errors had ended.

@@ -7,4 +7,4 @@
 - **Test.** `floods::peers_that_do_not_read_leave_room_for_what_others_send`, in `tcp`.
 - **Cost.** Buffers can hold 384 MB in all. Beside such clients, a send buffer still takes only 32 kB at a time, so a large answer flows slowly.
 - **Then,** a second check showed the same wait with an echo server, whose stuck clients fill both their buffers. New windows shrink as before, but one that was offered is honoured up to the new bound, unless that peer is not reading.
-  Test: `floods::so_do_those_that_have_filled_both_their_buffers`.
+  Test: `floods::peers_that_have_filled_both_their_buffers_leave_room_for_what_others_send`.

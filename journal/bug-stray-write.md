@@ -11,7 +11,7 @@
   and a machine with keys always saves them as present, so rights that a thread has set to zero stay so (`platform/src/fpu.rs`). Keys are also a feature that placement keeps, `ospke`.
   Neither costs a call anything. Tests: `a_thread_from_a_machine_without_protection_keys_*` in `platform`, and `a_service_that_began_with_protection_keys_*` in `control`. The machine at hand had no keys, so `strays::*` also ran in an emulator that has them, on Linux 6.12, and passed.
   I considered asking keys of a newcomer whenever all present members have them, which needs no record and covers older services. In a mixed fleet that would pin services by chance, and could leave one with two copies.
-- **Fix.** The same key is on the kernel's statics, its thread-local variables and its three buffers of mail, at no cost to a call. `strays::so_does_one_to_*` counts the pages there that a program can write.
+- **Fix.** The same key is on the kernel's statics, its thread-local variables and its three buffers of mail, at no cost to a call. `strays::a_stray_write_to_the_kernels_statics_or_mail_faults_where_there_are_protection_keys` counts the pages there that a program can write.
   In an emulator with keys, on Linux 6.1, its program found some before and none after.
 - **Open.** On machines without keys, and for a thread that has set its own rights: all other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy.
   Everywhere: carriers' stacks and records, and the status page, which the host or the entry code must reach before the right is taken. What guards them is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.

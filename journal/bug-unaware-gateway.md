@@ -15,7 +15,7 @@
   3. A removed route comes back only if etcd answers at that moment.
 
   A gateway without etcd is also unhealthy [for a moment](bug-gateway-out-for-good.md) when a client has called a service that it lacks, and a node has spoken for one.
-- **Test.** `unaware_gateways::*`; in `gateway`, `after_a_silence_without_etcd_*` and `it_waits_only_a_second_*`.
+- **Test.** `unaware_gateways::*`; in `gateway`, `after_a_silence_without_etcd_*` and `after_a_silence_output_waits_only_a_second_for_a_dead_node_and_not_at_all_with_etcd`.
   `a_new_service_is_reached_through_an_only_gateway_*` cuts the gateway off only once it has answered control's roll call, since `run` is refused before that.
 - **Cost.** The address of a service that is removed while a gateway is down stays unused until that gateway returns or is forgotten. Each gateway reads etcd once a second, and writes once for each removal.
   Without etcd, a service's first answer after 3 s of silence takes one more round trip, or 1 s more if one of its nodes is down. A removed route does not come back without etcd.

@@ -15,7 +15,7 @@
 | 1,000 MB, of which the parent had rewritten 700 | 2.9 s |
 | 600 MB, a quarter of it ever written | 0.9 s |
 
-- **Tests.** `workers::they_share_a_table_*` and `what_they_write_*`, in the sandbox's tests. In `image`, `workers_share_their_pages_*` and `so_does_one_of_an_assembly`.
+- **Tests.** `workers::workers_share_a_table_that_their_parent_has_rewritten` and `what_they_write_*`, in the sandbox's tests. In `image`, `workers_share_their_pages_*` and `a_mapping_of_an_assembly_stays_right`.
 - **Cost.** The table is still copied once after a failover, as it is touched. A page that has been assembled gets a new frame at its next write.
 
 | Weighed, and not built | Why not |

@@ -16,7 +16,7 @@
 | The same, beside those processes | 1.8, 2.5, 2.3, 2.4 s | 8.0, 7.4, 7.8 s |
 
 - **Why the first try failed.** Each host mapping wakes the process's control thread, which cost more than the fault itself. And 30% of the time still went to assemblies that fitted only one worker.
-- **Tests.** `workers::they_keep_up_*`, of which the rewritten table's is expected to fail, and `so_does_one_that_is_mostly_holes` in `image`.
+- **Tests.** `workers::workers_keep_up_*`, of which the rewritten table's is expected to fail, and `a_mapping_that_is_mostly_holes_stays_right` in `image`.
   Some 400 of the sandbox's tests also ran with most private faults forced into blanks. Three of `moved_pages` failed, since they look for one whole host mapping.
 - **Cost.** A process of a family that reads all its scattered pages out of order may take three times as long to get them. Going back to copying empties every process once.
 - **Open.** Workers whose copies don't fit still fault at most pages that they read, one after another. So crowded cores or a higher rate still put them behind. Granules with 16 copies or fewer are not paced, and that case was not run.

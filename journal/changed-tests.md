@@ -25,7 +25,7 @@ No old test was run against the new code. Where a test was deleted, its successo
 | `a_very_long_path_*`, `mariadb_starts_*` (read) | A command that can't run is refused before the update. The failed start and its undo are still tested with another command. |
 | `namesakes::*` (read) | The new service must be read where a refusal was asked. The old one is never read, and the refusals moved to true conflicts. |
 | `restarts::beside_a_dead_machine_the_other_*` (read) | One test waits out the backlog and declares no outage. Its twin keeps the old timing. Only one wait across two losses of the majority passes now. |
-| `the_old_majority_answers_nobody_*`, `nor_can_they_through_a_gateway_*` (read) | Stricter: no etcd, no mark, and no answer of the successor may be lost. A gateway can no longer miss a recovery. |
+| `the_old_majority_answers_nobody_*`, `a_pair_can_not_pose_as_the_service_through_a_gateway_that_was_off_when_the_recovery_began` (read) | Stricter: no etcd, no mark, and no answer of the successor may be lost. A gateway can no longer miss a recovery. |
 | `false_starts::*`, `exports::*_was_cut_short_*`, `an_order_to_recover_waits_*`, `a_lone_copy_gets_*`; `a_launch_that_runs_out_*` (read) | They tested calls and states that are gone. Each fault has a successor. |
 | Old bytes in `gateway` and `tcp`; `*_stays_ahead_of_its_successor` (read) | Each case has a successor under the new rule. |
 | `unaware_gateways::a_gateway_without_etcd_leaves_*`, `*_lacks_one_service_*` | The same assertions, on the one kind of service that such a gateway still can't learn. |
@@ -152,7 +152,7 @@ Each difference was read by a model that had not made it. A test is as strict as
 | `security::doors`, `security::front` | They know the viewer's role. | Two doors admit it, as they should. `a_viewer_changes_nothing_*` checks what it gets there. |
 | `routing::a_gateway_that_is_cut_off_with_its_rack_*`, `unlogged::*` | A few lines moved into helpers. | The same faults and assertions. |
 | `detector`'s `nodes` | It counts the new verdict `Starved` as a suspicion, and can host further services. | That verdict was `Suspected` before, and still starts an election. |
-| `life::updates::an_apply_that_has_failed_*`, `nor_does_one_*` | `update` now makes the failed service, since `apply` undoes its own. | The refusals are the same. The first also demands that the second service's log is empty. |
+| `life::updates::an_apply_that_has_failed_*`, `an_apply_*_takes_down_no_more_*` | `update` now makes the failed service, since `apply` undoes its own. | The refusals are the same. The first also demands that the second service's log is empty. |
 | Seven calls of `apply` | They pass `--healthy-for 0`. | They only don't wait for the new default of 10 s. |
 | `operating::seeing::logs_reach_the_journal_*` | It picks its victim later. 4e2397d2 also let repeats and disorder pass. | **That was weaker,** and ad10be0e undoes it. |
 

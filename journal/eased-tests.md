@@ -19,7 +19,7 @@ An independent check of the [changed tests](changed-tests.md), by a model. Its v
 | Test | Read | Verdict |
 |---|---|---|
 | `the_first_open_of_a_huge_system_file_*` | diff, journal | Its file was 2 GB of zeros, which the product now stores as holes. It has since been [given other bytes](bug-large-base-file-floods-the-disk.md). |
-| `nor_does_it_hold_them_*` | diff, journal | The same body, whose premise is gone: the store still has the file. Taking back epochs in `memory` mode is left to the unit test `a_former_primary_takes_back_*`. |
+| `a_base_file_that_the_machine_has_lost_too_does_not_hold_two_replicas_in_memory_mode` | diff, journal | The same body, whose premise is gone: the store still has the file. Taking back epochs in `memory` mode is left to the unit test `a_former_primary_takes_back_*`. |
 | `the_drain_of_a_node_whose_disk_hangs_ends_though_*` | diff | For a primary it is stricter than at 7ba0775: 45 s, and 3 s after the move or the known hang. Its twin for a backup lost the 45 s for the command, and that wait is marked. The relief of a primary whose hang is known is no longer reached. |
 | The simulator's old seeds | `seeds`, journal | They no longer replay their runs, so those bugs could return unseen. The oracle's further hold (two copies, one ruined) is right: no majority is left. |
 | Disks in memory | journal | The disk is slower in the median, but has no stall over 0.2 s, where the real one had 1.3 s. The entry traces none of the three failed runs to the disk, so it is not shown that they were no faults. It hides stalls of the `lagging` kind; I see no way in which it hides a loss. |

@@ -98,7 +98,7 @@ The same benchmark before and after, three runs each in turns, at a load of abou
 | A sparse table | 4,127-4,189, 3,990-4,209 | 490-700, 550-730 |
 | A table that the parent has rewritten | 9,686-10,000, 9,545-9,992 | 1,410-1,580, 1,420-1,530 |
 
-The cluster's `workers::they_keep_up_with_a_sparse_table` depended on the machine's other work, with either code. These are all of its runs, in turns but for the first:
+The cluster's `workers::workers_keep_up_with_a_sparse_table` depended on the machine's other work, with either code. These are all of its runs, in turns but for the first:
 
 | Longest wait, s | While the machine was at its busiest | A little later |
 |---|---|---|

@@ -53,7 +53,7 @@ The sizes are arithmetic, for 10,000 services and 1,000 nodes. Nothing here was 
 |---|---|---|
 | all that read `routes.json`, `shown.json` or `provisional.json` | They read `records.json` | The same routes are asserted. A new gateway's *first* route must now be right, where it had 3 s |
 | `namesakes::without_etcd_a_removed_service_*`, `a_removed_service_whose_tombstone_is_lost_*` | The command must read the new service, where it had to refuse | The old one is never read. The refusals moved to `without_etcd_neither_*` and `a_conflict_changes_nothing_*` |
-| `namesakes::reclaim_does_not_guess_*`, `one_node_of_a_removed_*`, `nor_does_rm_delete_*` | They start from a true conflict | Same assertions. Their old start leaves no doubt any more |
+| `namesakes::reclaim_does_not_guess_*`, `one_node_of_a_removed_*`, `rm_does_not_delete_a_service_whose_address_a_removed_one_had` | They start from a true conflict | Same assertions. Their old start leaves no doubt any more |
 | `namesakes::a_gateway_that_was_away_*` | It no longer waits for the old service to be reported | Its nodes now delete it at once. The returning gateway must also change over |
 | `lost_etcd::run_avoids_the_address_of_a_service_of_which_no_machine_*` | `run` must be refused until `reclaim` | The address must still differ, now in both halves |
 | `unaware_gateways::a_gateway_without_etcd_leaves_*`, `a_gateway_that_lacks_one_*` | The service is one that the gateway may not take from replicas | Same assertions. It learns of any other |

@@ -53,7 +53,7 @@ Each service's nodes hold the manifest, 8.8 MB, once for all services with that 
 
 Two others changed. `read_some_file`, in `base_files::*`, now reads from `/etc`: backups would take any other file from their own stores, and the fetch that those tests break would not happen.
 The test of the old `/etc` blob writes that blob itself, since nothing else does any more.
-`base_files::nor_does_it_hold_them_if_the_machine_has_lost_that_file_too` is unchanged, but tests less: the store still has that file.
+`base_files::a_base_file_that_the_machine_has_lost_too_does_not_hold_two_replicas_in_memory_mode` is unchanged, but tests less: the store still has that file.
 
 ## Left
 

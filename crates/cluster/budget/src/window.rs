@@ -341,7 +341,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_the_backlog_that_a_new_primary_begins_with() {
+    fn the_backlog_that_a_new_primary_begins_with_is_not_starved() {
         let Pipe { mut window, mut now, .. } = Pipe::new();
         for _ in 0..4 {
             window.note_cut(&cut(now, 1, window.size, window.size, 0));

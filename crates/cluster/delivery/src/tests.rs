@@ -232,7 +232,7 @@ fn a_choked_gateway_is_sent_nothing_until_its_queue_has_gone() {
 }
 
 #[test]
-fn so_do_those_that_go_with_resets() {
+fn copies_that_go_with_resets_die_out() {
     let mut bench = Bench::new(1, QUEUE);
     bench.send(0, SEGMENTS);
     bench.wait_ms(8000);

@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_answers_as_a_tree_does_and_keeps_few_gaps() {
+    fn a_ring_answers_as_a_tree_does_and_keeps_few_gaps() {
         let (mut random, mut ring, mut tree) = (StdRng::seed_from_u64(1), Ring::default(), BTreeMap::new());
         for step in 1000..100_000u32 {
             // Some come out of order, and some stay.

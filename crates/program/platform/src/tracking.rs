@@ -264,7 +264,7 @@ mod tests {
     }
 
     #[test]
-    fn so_does_each_of_a_crowd_of_them() {
+    fn each_of_a_crowd_of_pages_that_were_moved_during_their_scan_faults_at_its_next_write() {
         (0..8).for_each(|_| scan_moving_pages(64, 2 * CROWD));
     }
 

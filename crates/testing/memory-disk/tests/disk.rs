@@ -50,7 +50,7 @@ fn nothing_is_left_though_a_file_is_still_open() {
 }
 
 #[test]
-fn it_takes_no_huge_page_which_could_make_it_wait_for_itself() {
+fn the_disk_takes_no_huge_page_which_could_make_it_wait_for_itself() {
     let (_disk, open) = mount();
     open().write_all_at(&MmapMut::map_anon(16 << 20).unwrap(), 0).unwrap();
     let server = fs::read_to_string("/proc/thread-self/children").unwrap();

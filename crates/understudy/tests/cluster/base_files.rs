@@ -209,7 +209,7 @@ fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_repl
 }
 
 #[test]
-fn nor_does_one_that_is_lost_after_the_primary_has_saved_that_epoch() {
+fn a_base_file_that_is_lost_after_the_primary_has_saved_its_epoch_does_not_hold_two_replicas() {
     Scene::new().strand_primary_whose_disk_is(None, |cluster, [_, one, other]| {
         cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
@@ -279,12 +279,12 @@ fn verdict_in_memory_mode(mut scene: Scene, meanwhile: impl FnOnce()) -> Result<
 }
 
 #[test]
-fn nor_does_it_hold_two_replicas_in_memory_mode() {
+fn a_lost_base_file_does_not_hold_two_replicas_in_memory_mode() {
     assert_eq!(verdict_in_memory_mode(Scene::with("--durability memory"), || {}), Ok(()));
 }
 
 #[test]
-fn nor_does_it_hold_them_if_the_machine_has_lost_that_file_too() {
+fn a_base_file_that_the_machine_has_lost_too_does_not_hold_two_replicas_in_memory_mode() {
     const FILE: &str = "/usr/share/base-files/motd";
     let stand_ins = tempfile::tempdir().unwrap();
     let stand_in = stand_ins.path().join("motd");

@@ -74,7 +74,7 @@ at_both_sizes!(every_node_of_a_full_cluster_is_drained_in_turn_with_never_fewer_
 
 #[test]
 #[cfg_attr(feature = "under-16-cores", ignore = "needs 16 cores")]
-fn so_is_every_node_of_a_full_cluster_of_six() {
+fn draining_each_node_of_a_full_cluster_of_six_harms_no_client() {
     assert!(cores() >= 16, "skip it with `--features understudy/under-16-cores`, as `make test` does");
     drain_each_in_turn(Turn::on(16), 6, 8);
 }

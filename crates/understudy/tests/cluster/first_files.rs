@@ -30,6 +30,6 @@ fn a_service_starts_though_its_founder_dies_as_it_goes_live() {
 }
 
 #[test]
-fn so_it_does_though_the_power_fails_then() {
+fn a_service_starts_though_the_power_fails_as_it_goes_live() {
     run_through(3, |cluster, _| _ = cluster.ok("dev fault restart nodes"));
 }

@@ -327,7 +327,7 @@ fn a_gateway_that_was_away_for_a_removal_does_not_lead_the_others_back() {
 }
 
 #[test]
-fn nor_does_it_need_another_gateway_to_remember_the_later_service() {
+fn a_wiped_gateway_routes_to_the_later_service_though_no_other_gateway_is_up() {
     assert!(is_routed_at_g1("dev fault kill g1 g2"));
 }
 
@@ -343,7 +343,7 @@ fn reclaim_does_not_take_a_namesake_of_a_service_whose_nodes_are_away() {
 }
 
 #[test]
-fn nor_does_rm_delete_a_service_whose_address_a_removed_one_had() {
+fn rm_does_not_delete_a_service_whose_address_a_removed_one_had() {
     let (cluster, old, _) = in_conflict();
     cluster.ok("rm app");
     cluster.ok("run other --address 10.200.0.9 -- sleep 600");

@@ -57,13 +57,13 @@ fn stores_that_could_not_be_read_after_a_power_cut_are_used_once_they_can() {
 }
 
 #[test]
-fn so_are_stores_with_a_page_that_could_not_be_read_for_long() {
+fn stores_with_a_page_that_could_not_be_read_for_long_are_used_once_it_can() {
     outlast_an_unreadable_page([1, 2].map(Machine::Node));
 }
 
 /// The first node leads the rally.
 #[test]
-fn so_they_are_if_the_primary_is_the_only_one_that_could_read_it() {
+fn stores_with_a_page_that_for_long_only_the_primary_could_read_are_used_once_they_can() {
     outlast_an_unreadable_page([2, 3].map(Machine::Node));
 }
 

@@ -68,7 +68,7 @@ fn a_copy_does_not_wait_for_a_primary_that_has_died() {
 }
 
 #[test]
-fn nor_does_it_if_that_primary_was_being_sent_the_files_again() {
+fn a_copy_does_not_wait_for_a_primary_that_died_while_it_was_sent_the_files_again() {
     let scene @ Scene { primary, .. } = &Scene::new(3);
     scene.hinder(*primary, &["limit rate 1/hour burst 1 packets reject with tcp reset", "drop"]);
     scene.copy("cp table kv:/table", (*primary, 2), || strike(&scene.cluster, Action::Kill, [*primary]));

@@ -18,13 +18,13 @@ const SLOWEST: Duration = Duration::from_secs(40);
 
 #[test]
 #[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
-fn they_keep_up_with_a_sparse_table() {
+fn workers_keep_up_with_a_sparse_table() {
     assert_eq!(verdict_across_a_crash("sparse 200", 16, 1000), Ok(()));
 }
 
 #[test]
 #[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
-fn they_keep_up_with_a_table_that_was_rewritten_between_their_forks() {
+fn workers_keep_up_with_a_table_that_was_rewritten_between_their_forks() {
     known_bug::may_show("workers-outgrow-their-copies", verdict_across_a_crash("diverged 200", 24, 1000));
 }
 

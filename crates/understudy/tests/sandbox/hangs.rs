@@ -102,7 +102,7 @@ fn threads_of_family() -> HashMap<PathBuf, Scheduled> {
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_program_that_sleeps_or_spins_for_good_has_hung,
-        so_has_one_that_is_only_restored_again_and_again,
+        a_program_that_is_only_restored_again_and_again_has_hung,
         one_that_takes_steps_goes_on_until_its_cpu_time_is_used,
     ]
 }
@@ -116,7 +116,7 @@ fn a_program_that_sleeps_or_spins_for_good_has_hung() {
     }
 }
 
-fn so_has_one_that_is_only_restored_again_and_again() {
+fn a_program_that_is_only_restored_again_and_again_has_hung() {
     let command = sandbox(&["--restore-every", "1ms", "--", "sh", "-c", "while :; do :; done"]);
     assert_eq!(verdict_on(command, HangGuard::with_limits(SECOND, MOST_CPU_TIME), false), Hang::NoProgress);
 }

@@ -15,7 +15,7 @@ pub fn all() -> Vec<Trial> {
         a_stray_write_to_a_socket_ends_the_sandbox,
         a_stray_write_to_a_cached_file_is_undone,
         a_stray_write_to_a_record_faults_where_there_are_protection_keys,
-        so_does_one_to_the_kernels_statics_or_mail,
+        a_stray_write_to_the_kernels_statics_or_mail_faults_where_there_are_protection_keys,
         a_stray_write_to_the_kernels_stacks_faults_where_signals_reach_a_guarded_stack,
         a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them
     ]
@@ -41,7 +41,7 @@ fn a_stray_write_to_a_record_faults_where_there_are_protection_keys() {
     }
 }
 
-fn so_does_one_to_the_kernels_statics_or_mail() {
+fn a_stray_write_to_the_kernels_statics_or_mail_faults_where_there_are_protection_keys() {
     let has_keys = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke");
     let open_pages = last_answer(b"o").unwrap();
     assert_eq!(open_pages == '0', has_keys, "{open_pages}");

@@ -12,13 +12,13 @@ const WORKERS: u64 = 24;
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
-        they_share_a_table_that_their_parent_has_rewritten,
+        workers_share_a_table_that_their_parent_has_rewritten,
         reading_a_shared_heap_takes_no_page_table_for_all_of_it,
         what_they_write_after_reading_outlasts_a_failover,
     ]
 }
 
-fn they_share_a_table_that_their_parent_has_rewritten() {
+fn workers_share_a_table_that_their_parent_has_rewritten() {
     let (used, rewritten) = (kilobytes_after_reading("inherited", "RssAnon:"), 8 << 10);
     assert!(used < WORKERS * rewritten / 2, "{used} kB");
 }

@@ -143,14 +143,14 @@ mod tests {
     }
 
     #[test]
-    fn so_does_one_that_is_mostly_holes() {
+    fn a_mapping_that_is_mostly_holes_stays_right() {
         check_mappings(|image, object| {
             image.lay_out_sparse(object, 0..GRANULE).unwrap_or_else(|| image.lay_out(object, 0..GRANULE))
         });
     }
 
     #[test]
-    fn so_does_one_of_an_assembly() {
+    fn a_mapping_of_an_assembly_stays_right() {
         let mut assembled = 0;
         check_mappings(|image, object| {
             let before = image.assembled_bytes();

@@ -44,7 +44,7 @@ fn read(live: &Live, offsets: &[u64], into: &mut [[u8; PAGE as usize]]) -> io::R
 }
 
 #[test]
-fn they_reach_a_backup_and_leave_clones_and_exports_as_they_were() {
+fn pages_shipped_at_once_reach_a_backup_and_leave_clones_and_exports_as_they_were() {
     let (mut image, mut backup, mut live) = (Image::new().unwrap(), Image::new().unwrap(), Live::new());
     let random = &mut StdRng::seed_from_u64(1);
     image.create(HEAP).unwrap();

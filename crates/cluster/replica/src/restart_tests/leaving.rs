@@ -34,7 +34,7 @@ fn a_primary_that_has_left_with_no_successor_rallies_the_others_when_it_is_back(
 }
 
 #[test]
-fn it_has_not_left_until_its_disk_has_all_and_a_shorter_log_does_not_count() {
+fn a_primary_has_not_left_until_its_disk_has_all_and_a_shorter_log_does_not_count() {
     let mut group = in_memory();
     (group.lacks_links, group.full) = (true, Some(0));
     assert!(!leave(&mut group, 0));

@@ -51,7 +51,7 @@ fn a_drain_during_growth_gives_no_seat_of_three_to_a_fourth_copy() {
 }
 
 #[test]
-fn nor_does_a_drained_voter_that_falls_silent() {
+fn a_drained_voter_that_falls_silent_gives_no_seat_of_three_to_a_fourth_copy() {
     let mut group = of_six_nodes();
     group.cut_power(1);
     group.work(1);

@@ -79,7 +79,7 @@ fn requests_after_a_restore_are_reported_as_they_came() {
 }
 
 #[test]
-fn so_are_those_that_a_cut_has_found_unread() {
+fn requests_that_a_cut_has_found_unread_are_reported_as_they_came() {
     (1..=ORDER.len()).for_each(assert_order_is_kept);
 }
 

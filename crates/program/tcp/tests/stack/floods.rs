@@ -206,7 +206,7 @@ fn peers_that_do_not_read_leave_room_for_what_others_send() {
 
 /// A server that can't write stops reading too.
 #[test]
-fn so_do_those_that_have_filled_both_their_buffers() {
+fn peers_that_have_filled_both_their_buffers_leave_room_for_what_others_send() {
     assert_room_beside_stuck_peers(1 << 20);
 }
 

@@ -166,7 +166,7 @@ fn a_client_whose_connection_somebody_has_reset_in_its_name_is_told_so() {
 }
 
 #[test]
-fn so_is_one_whose_connection_a_late_copy_of_its_syn_has_replaced() {
+fn a_client_whose_connection_a_late_copy_of_its_syn_has_replaced_is_told_so() {
     let (mut script, id) = Script::connected();
     script.set(id, |options| options.linger = Some(Duration::ZERO));
     script.stack.close(script.now, id);

@@ -787,7 +787,7 @@ fn a_group_does_without_the_gateways_that_it_has_dropped() {
 }
 
 #[test]
-fn so_does_a_group_of_five() {
+fn a_group_of_five_does_without_the_gateways_that_it_has_dropped() {
     crate::assert_safe(Rally(DROP_AMONG_FIVE, None));
 }
 

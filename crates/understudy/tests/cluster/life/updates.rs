@@ -699,7 +699,7 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
 }
 
 #[test]
-fn nor_does_one_that_was_cut_short_in_its_first_services_grace() {
+fn an_apply_that_was_cut_short_in_its_first_services_grace_takes_down_no_more_when_it_is_run_again() {
     let cluster = three_nodes();
     let write =
         |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n")).unwrap();
@@ -715,7 +715,7 @@ fn nor_does_one_that_was_cut_short_in_its_first_services_grace() {
 }
 
 #[test]
-fn nor_does_one_whose_first_service_keeps_being_restarted() {
+fn an_apply_whose_first_service_keeps_being_restarted_takes_down_no_more_when_it_is_run_again() {
     let cluster = three_nodes();
     let write = |command| {
         let lines = ["a", "b"].map(|name| format!("{name} --restart on-failure -- {command}\n"));

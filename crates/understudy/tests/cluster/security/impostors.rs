@@ -194,12 +194,12 @@ fn two_nodes_that_a_recovery_has_left_behind_can_not_pose_as_the_service() {
 }
 
 #[test]
-fn nor_can_a_primary_and_a_backup_that_were_cut_off_during_a_recovery() {
+fn a_pair_that_was_cut_off_during_a_recovery_can_not_pose_as_the_service() {
     assert_a_pair_that_was_cut_off_is_refused("disk");
 }
 
 #[test]
-fn nor_can_they_in_memory_mode() {
+fn a_pair_that_was_cut_off_during_a_recovery_can_not_pose_as_the_service_in_memory_mode() {
     assert_a_pair_that_was_cut_off_is_refused("memory");
 }
 
@@ -220,7 +220,7 @@ fn assert_a_pair_that_was_cut_off_is_refused(durability: &str) {
 }
 
 #[test]
-fn nor_can_they_through_a_gateway_that_was_off_when_the_recovery_began() {
+fn a_pair_can_not_pose_as_the_service_through_a_gateway_that_was_off_when_the_recovery_began() {
     let cluster = with_old_state_in("disk", 5, 2);
     let status = cluster.status("app");
     let former = [status.primary.unwrap(), status.backups[0]];
