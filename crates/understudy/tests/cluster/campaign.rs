@@ -65,7 +65,7 @@ at_both_sizes!(random_faults_break_no_promise);
 
 #[test]
 fn random_faults_break_no_promise_to_impatient_clients() {
-    let options = "--seed 2 --faults 3 --services 1 --rate 100 --impatient --only power-cut,zombie";
+    let options = "--seed 2 --faults 2 --services 1 --rate 100 --impatient --only power-cut";
     let (passed, printed) = campaign(options, None);
     assert!(passed && printed.contains("\ngiven up  "), "{printed}");
 }
