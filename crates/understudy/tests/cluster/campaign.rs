@@ -70,6 +70,16 @@ fn random_faults_break_no_promise_to_impatient_clients() {
     assert!(passed && printed.contains("\ngiven up  "), "{printed}");
 }
 
+/// Only so short a timeout ends within a failover. On a busy host no answer may fit into it, so the test above judges stalls.
+#[test]
+fn failovers_and_drains_are_safe_for_clients_that_give_up_within_them() {
+    let options =
+        "--seed 3 --faults 5 --services 2 --rate 100 --impatient=100ms --only kill,pause,gateway,drain";
+    let (passed, printed) = campaign(options, None);
+    let broken = printed.lines().find_map(|line| line.strip_prefix("broken promises"));
+    assert!(passed || broken.is_some_and(|it| it.split(',').all(|it| it.ends_with(" stall"))), "{printed}");
+}
+
 fn random_faults_break_no_promise_with_the_durabilities_swapped(size: Size) {
     assert_passes(size, 2);
 }
