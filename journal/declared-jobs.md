@@ -17,6 +17,7 @@ Each patch left a case. A canary that had crashed before it listened passed a re
 
 **A lost verdict.** After `reclaim`, a canary that had failed and looked well again counted as passed once it had run for 70 s. Now it is watched for `--healthy-for` before
 any risky change, and if it is to change itself, it goes before the services that were never updated. One that stays healthy for that long passes, like any canary.
+An independent check of rollouts, by a model, found that a new label in the same file hid such a canary, even one that had ended: it was neither unchanged nor watched. It now counts as unchanged.
 
 **Mixed releases.** A spec is named by its digest, and a node of 0.3 drops fields that it doesn't know. So `--job` is refused while any node is of 0.3.
 

@@ -28,7 +28,15 @@ nearest folder holds no written file outside `--keep`, or under `--overwrite`. T
   an executable. `cp` lost its exemptions for settings and pages, so it refuses more, unless the path is under `--release`.
 
 **Mixed releases.** A primary of 0.3 would judge by its guesses, so a change of files is refused while a service has such a node, by the command and by the control daemon.
-`--release` and `--keep` are refused while any node is of 0.3, which would drop them. A control daemon of 0.3 that outlasts the nodes drops them too. That only refuses more, since an update repeats the kept paths in the older field. `Overrides::disregards_logs` stays as a dead field, since stored specs are named by their digests.
+`--release` and `--keep` are refused while any node is of 0.3, which would drop them. An update also repeats the kept paths in the older field. `Overrides::disregards_logs` stays as a dead field, since stored specs are named by their digests.
+
+**Found by an independent check of updates, by a model.** Each of the first three put one generation's tables under another's log, and reported success.
+
+- `--keep /app/data` did nothing if `data` was a link, since changes have no link in their paths. Now what a kept path leads to is kept too, and a link on the way doesn't change (`kept.rs`).
+- A rollout's undo kept a log that the update had added. That cleared its `--release` folder, so the old tables came back beside it. The undo now adds no `--keep` inside such a folder.
+- A command of 0.3 dropped a saved `--keep` with any change, even of a label, and a control daemon of 0.3 never saved one. We had thought that this only refuses more, but the next `--release` then covered the tables. Both are refused now.
+- A refusal asked whether the paths that it listed are data, and then proposed their folder. It now asks about all that the folder holds.
+- The `--keep` that a refusal proposed changed nothing if the written file itself was under `--release`.
 
 **Size.** The kernel's `fs/update` went from 1,835 lines to 1,741, and lost its six lists of names and endings. The commands, the saved paths and the advice in refusals add about 160, so the whole is no shorter. No time constant was involved.
 

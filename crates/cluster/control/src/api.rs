@@ -105,6 +105,9 @@ pub struct Revision {
     pub after: u64,
     pub change: Change,
     pub grace: Duration,
+    /// A command of release 0.3 doesn't say so, and drops the newer options from a spec that it changes.
+    #[serde(default)]
+    pub knows_all_options: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

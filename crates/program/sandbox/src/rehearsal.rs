@@ -20,11 +20,11 @@ pub fn rehearse(old: &Setup, new: &Setup, rules: FileRules, image: &Image) -> io
         return Ok(Vec::new());
     }
     let (mut kernel, base) = load_files(&old.program, &old.blobs, image)?;
-    let update =
+    let mut update =
         FileUpdate { rules, ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)? };
     let mut source = Source { image, base, failure: None };
     source.base.offer(&update);
-    let objections = kernel.rehearse(&mut source, &update, &new.launch(), new.program.may_be_i386());
+    let objections = kernel.rehearse(&mut source, &mut update, &new.launch(), new.program.may_be_i386());
     source.failure.or(source.base.take_failure()).map_or(Ok(objections), Err)
 }
 

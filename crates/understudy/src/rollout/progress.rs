@@ -81,7 +81,10 @@ impl<'a> Rollout<'a> {
         let matters = |it: &&Step| {
             !it.service.intent.stopped && (it.is_unsettled() || has_risks && it.service.has_been_updated())
         };
-        let updated = Vec::from_iter(self.unchanged.iter().filter(matters));
+        // A new label mends nothing, and no trial follows it.
+        let unjudged = |it: &&Step| it.service.has_lost_its_verdict() && !self.is_watched(it);
+        let updated = self.unchanged.iter().chain(self.steps.iter().filter(unjudged));
+        let updated = Vec::from_iter(updated.filter(matters));
         if updated.is_empty() {
             return Ok(Vec::new());
         }

@@ -124,14 +124,15 @@ impl Rollout<'_> {
         make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
     }
 
-    /// The paths that an update has added without `--overwrite`, and so not among the old program's data.
+    /// The paths that an update has added without `--overwrite`, and so not among the old program's data. It leaves out
+    /// those in a `--release` folder, which may hold their tables: only the operator may keep a written file there.
     fn freely_added(&self, Step { old, new, .. }: &Step) -> Result<BTreeSet<String>> {
         let paths = |spec: &ServiceSpec| -> Result<BTreeSet<String>> {
             Ok(listing::unstow(&spec.program, self.blobs)?.copies.iter().map(|it| it.path.clone()).collect())
         };
         let mut added = &paths(new)? - &paths(old)?;
         let rules = new.file_rules();
-        added.retain(|path| matches!(rules.of(path), None | Some(FileRule::Release(_))));
+        added.retain(|path| rules.of(path).is_none_or(|it| it == FileRule::Release(path)));
         Ok(added)
     }
 }

@@ -55,6 +55,7 @@ impl Cluster {
         {
             let fleet = self.fleet(Scope::Service(*name)).await?;
             fleet.require_known_options(*name, spec).map_err(anyhow::Error::msg)?;
+            self.require_saved_options(*name, spec).await?;
         }
         for Launch { name, spec, reserve, address } in launches {
             let digest = SpecDigest::of(spec);

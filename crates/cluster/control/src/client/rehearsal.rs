@@ -139,7 +139,8 @@ fn explain(lines: &[String]) -> Option<String> {
     let release = options(lines, TAKES_RELEASE, "--release").map(|it| {
         format!(
             "\nGive --keep for each of those paths that is a part of the program's data, and --release for the others, \
-             or for a folder above them. Both are saved. If none is data, add{it}"
+             or for a folder above them. Both are saved, and a folder stands for all that is in it, \
+             also for files that only a later update will change. If none of these is or holds data, add{it}"
         )
     });
     let keep = options(lines, TAKES_KEEP, "--keep").map(|it| {

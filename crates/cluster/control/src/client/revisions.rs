@@ -96,6 +96,9 @@ impl Cluster {
         let (mut are_new, mut replacement) = (false, None);
         if let Change::Update { spec, .. } = &change {
             let old = self.spec(&service.spec).await?;
+            if old.option_of_protocol_7().is_none() {
+                self.require_saved_options(name, spec).await?;
+            }
             are_new = old.program.files() != spec.program.files();
             self.spread_tree(fleet, service, &old, spec).await?;
             replacement = (!old.same_program(spec)).then_some((old, spec));
@@ -328,7 +331,8 @@ impl Cluster {
     }
 
     async fn record(&self, service: &Service, change: Change, grace: Duration) -> Result<Option<Service>> {
-        let revision = Revision { token: rand::random(), after: service.intent.revision, change, grace };
+        let (token, after) = (rand::random(), service.intent.revision);
+        let revision = Revision { token, after, change, grace, knows_all_options: true };
         self.decide(Method::PATCH, &format!("/v1/services/{}", service.id), &revision).await
     }
 

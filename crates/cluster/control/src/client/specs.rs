@@ -18,6 +18,21 @@ impl Cluster {
         self.get_if_offered("/v1/reference-keys").await
     }
 
+    /// A control daemon of release 0.3 would drop an option that it doesn't know, and report success.
+    pub(super) async fn require_saved_options(
+        &self,
+        name: model::ServiceName,
+        spec: &model::ServiceSpec,
+    ) -> Result<()> {
+        let Some(option) = spec.option_of_protocol_7() else { return Ok(()) };
+        anyhow::ensure!(
+            !self.reference_keys().await?.is_empty(),
+            "{name} can't have {option} yet, since a control daemon of release 0.3 would drop it: upgrade and start \
+             every control daemon first"
+        );
+        Ok(())
+    }
+
     /// The services whose present specs the control plane can't open.
     pub async fn services_without_specs(&self) -> Result<BTreeSet<ServiceId>> {
         self.get_if_offered("/v1/reclaimed/specs").await

@@ -78,6 +78,11 @@ fn apply(
         Change::Remove => (intent.stopped, service.history.remove_by) = (true, Some(removal_due(grace))),
         Change::Update { spec, reserve, .. } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
+            if let Some(option) = current.option_of_protocol_7().filter(|_| !revision.knows_all_options) {
+                return Err(Failure::Refused(format!(
+                    "{name} is left as it is, since this command would drop its {option}: use that of release 0.4 or later"
+                )));
+            }
             check_fixed_options(fleet, before, current, spec).map_err(Failure::Refused)?;
             match current.same_program(spec) {
                 // A new limit must not hurry a stop that is under way.

@@ -101,6 +101,21 @@ fn a_service_that_has_lost_its_verdict_goes_first_however_well_it_looks() {
 }
 
 #[test]
+fn a_new_label_hides_no_canary_that_has_ended_and_lost_its_verdict() {
+    let cluster = cluster_with(&lines(&["a", "b"], ""));
+    let other = cluster.connect("b", 7);
+    write(&cluster, &["a", "b"], "-e NEW=1");
+    drop(begin(&cluster, &format!("{APPLY} --healthy-for 10m")));
+    wipe_and_reclaim(&cluster);
+    await_value(|| cluster.command("reclaim").status().unwrap(), |_| cluster.fleet().services.len() == 2);
+    drop(["a", "b"].map(|name| cluster.await_state(name, State::Protected)));
+    end_canary(&cluster);
+    write(&cluster, &["a", "b"], "-e NEW=1 --label site=west");
+    cluster.refused(APPLY, CASUALTY);
+    assert_eq!(count(&other), 1);
+}
+
+#[test]
 fn a_failed_canary_stops_the_next_command_after_a_reclaim() {
     let check = "--health-cmd 'test ! -e /tmp/ill' --health-interval 200ms --health-start-period 5m";
     let cluster = cluster_with(&lines(&["a", "b"], check));

@@ -82,7 +82,7 @@ fn a_folder_with_a_new_mode_or_owner_does_not_come_back_over_the_programs_link_o
 fn a_rollouts_undo_leaves_a_new_file_that_was_written_or_opened_for_that() {
     let script = "[ $v = 1 ] || echo seed | tee opened written
         echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; echo row > written; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b --release /app -- sh server.sh");
+    let cluster = with_releases(script, "--label a=b --release /app/server.sh -- sh server.sh");
     cluster.refused("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m", "Its update is undone");
     assert_eq!(shell(&cluster, "cat opened written; head -c 3 server.sh"), "seed row [ 1");
 }
@@ -91,10 +91,37 @@ fn a_rollouts_undo_leaves_a_new_file_that_was_written_or_opened_for_that() {
 fn a_rollouts_undo_brings_back_a_setting_beside_a_new_file_that_was_only_opened() {
     let script = "echo $v > app.conf; [ $v = 1 ] || echo seed > opened
         echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; exit 1\" > server.sh";
-    let cluster = with_releases(script, "--label a=b --release /app -- sh server.sh");
+    let cluster =
+        with_releases(script, "--label a=b --release /app/server.sh --release /app/app.conf -- sh server.sh");
     cluster.refused("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m", "undone");
     cluster.ok("cp app:app.conf found");
     assert_eq!(fs::read_to_string(cluster.scratch("found")).unwrap(), "1\n");
+}
+
+#[test]
+fn a_rollouts_undo_puts_no_old_tables_under_a_log_that_the_update_has_added() {
+    let script = "echo $v > tables; [ $v = 1 ] || : > wal
+        echo \"[ $v = 1 ] && exec sleep 600; cat tables >> wal; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b --release /app -- sh server.sh");
+    cluster.refused("update -l a=b --allow-restart --copy 2:/app --healthy-for 10m", "holds /app/wal");
+    cluster.ok("cp app:tables tables");
+    assert_eq!(fs::read_to_string(cluster.scratch("tables")).unwrap(), "2\n");
+}
+
+#[test]
+fn a_keep_holds_for_what_its_path_leads_to_through_links() {
+    let script = "mkdir -p store other v$v/db; ln -s store data; ln -s other linked; ln -s v$v current
+        echo $v | tee store/rows other/rows other/page v$v/db/rows server.py";
+    let kept = "--keep /app/data --keep /app/linked/rows --keep /app/current/db";
+    let cluster = with_releases(script, &format!("--release /app {kept} -- sleep 600"));
+    shell(&cluster, "echo paid > /var/redo");
+    let update = "update app --allow-restart --copy 2:/app";
+    cluster.refused(update, "/app/current: it leads to /app/current/db, which is kept");
+    cluster.ok(&format!("{update} --keep /app/current"));
+    let all = "cat data/rows linked/rows current/db/rows linked/page server.py";
+    assert_eq!(shell(&cluster, all), "1 1 1 2 2");
+    shell(&cluster, "echo paid > data/redo");
+    cluster.refused("cp 2/store/rows app:store/", "/app/store/redo");
 }
 
 #[test]
@@ -257,6 +284,7 @@ fn an_update_changes_no_part_of_a_database_and_all_else_beside_it() {
     cluster.refused(update, "/app/db/tables/rows: its release holds");
     cluster.refused(update, "add --keep /app/db/log --keep /app/index --keep /app/logs\n");
     cluster.refused(update, "/app/index/keys: the program has written it, or opened it for writing");
+    cluster.refused(&format!("{update} --release /app/logs/today"), "--keep /app/logs/today\n");
     cluster.ok(&format!(
         "{update} --keep /app/db --keep /app/index --keep /app/logs --release /app/db/store.conf"
     ));
@@ -292,7 +320,7 @@ fn no_name_or_place_frees_a_file_and_the_options_that_a_refusal_prints_are_saved
         echo $v | tee accounts.yaml static/page.html static/css/site.css 'a b/c.py'";
     let cluster = with_releases(script, "-- sleep 600");
     shell(&cluster, "echo paid > /tmp/redo");
-    cluster.refused("update app --allow-restart --copy 2:/app", "If none is data, add --release /app\n");
+    cluster.refused("update app --allow-restart --copy 2:/app", "is or holds data, add --release /app\n");
     shell(&cluster, "mv /tmp/redo .");
     let options =
         "--release '/app/a b/c.py' --release /app/accounts.yaml --release /app/static --release /app/tool";

@@ -257,6 +257,25 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
 
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn no_control_daemon_or_command_of_0_3_drops_a_keep() {
+    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+    cluster.ok("run app -- sleep 600");
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    cluster.ok("dev fault restart nodes");
+    await_value(|| cluster.fleet(), |it| it.nodes.values().all(|it| it.versions.knows_all_options()));
+    cluster.await_state("app", State::Protected);
+    for command in ["update app --keep /db", "run other --keep /db -- sleep 600"] {
+        cluster.refused(command, "every control daemon first");
+    }
+    cluster.ok("dev fault restart control");
+    await_value(|| cluster.command("update app --keep /db").output().unwrap(), |it| it.status.success());
+    let old = format!("dev exec -- {} update app --label a=b", Release::V0_3.build().display());
+    cluster.refused(&old, "would drop its --keep");
+    assert!(cluster.ok("spec app").contains(" --keep /db "));
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
 fn local_segments_go_from_a_node_of_0_3_to_ours_and_back() {
     let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
     let (setting, copy) = (segments::SETTING, segments::copy_of_server(&cluster));

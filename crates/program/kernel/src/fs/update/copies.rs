@@ -8,6 +8,7 @@ use model::{FileRule, FileRules, path_text};
 use operations::Content;
 
 use super::files::Files;
+use super::kept::keep_behind_links;
 use super::neighbours::{is_code, may_be_one_programs};
 use super::view::{Entry, View};
 use super::written::PYTHONS_CACHE;
@@ -42,6 +43,8 @@ pub(in crate::fs) fn check_copy(
     if let Some(Replaced { path, .. }) = replaced.iter().find(|it| is_being_written(cx.kernel, it.id)) {
         return refusal(path, "is open for writing, and later writes would be lost: stop the service first");
     }
+    let rules = &mut rules.clone();
+    Files::of(cx, |files| keep_behind_links(files, rules));
     Files::of(cx, |files| link_to_data(files, replaced).or_else(|| part_of_a_whole(files, replaced, rules)))
         .map_or(Ok(()), |(path, cause)| refusal(path, &cause))
 }

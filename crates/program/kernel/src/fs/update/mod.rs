@@ -8,6 +8,7 @@ mod copies;
 mod executable;
 mod files;
 mod hard_links;
+mod kept;
 mod neighbours;
 mod other_tree;
 mod rebase;
@@ -39,11 +40,12 @@ impl Kernel {
     pub fn rehearse(
         &mut self,
         source: &mut dyn FileSource,
-        update: &FileUpdate,
+        update: &mut FileUpdate,
         launch: &Launch,
         may_be_i386: bool,
     ) -> Vec<String> {
         let files = &mut self.files_beside(source);
+        kept::keep_behind_links(files, &mut update.rules);
         let mut objections = Rule::new(files, update).objections(files);
         let after = &View::after(update);
         let start = executable::find(files, after, launch, may_be_i386);

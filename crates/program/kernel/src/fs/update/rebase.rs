@@ -8,6 +8,7 @@ use operations::{Change, Content, File, FileUpdate, Listing, MAX_LISTED, Outcome
 
 use super::caches::{distinct_time, time_of_addition};
 use super::files::Files;
+use super::kept::keep_behind_links;
 use super::rule::Rule;
 use super::{folders_above, shown};
 use crate::call::{Call, require};
@@ -19,7 +20,8 @@ use crate::fs::tree::{file_footprint, join};
 use crate::fs::{InodeId, Kind, Node, Target, Timestamp, is_standard_directory, remove};
 
 pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String> {
-    let (update, _): (FileUpdate, _) = read(cx, listing)?;
+    let (mut update, _): (FileUpdate, _) = read(cx, listing)?;
+    Files::of(cx, |files| keep_behind_links(files, &mut update.rules));
     let failed = |errno: Errno| errno.to_string();
     let needed = footprint_of_rebase(cx, &update.changes).map_err(failed)?;
     require_room(cx, needed)?;

@@ -12,6 +12,7 @@ use operations::{
 };
 
 use super::files::Files;
+use super::kept::{end_of, linked_keeps};
 use super::view::{Entry, View};
 use super::written::{Written, find_in_folders, is_pythons_cache, own_file_beneath, written_in};
 use super::{abridged, folders_above, shown};
@@ -66,7 +67,8 @@ impl<'a> Rule<'a> {
             self.holding.extend(folders_above(&path).map(|it| (it.to_vec(), path.clone())));
         }
         // What lies beside it is likely to belong with it, and its successor may have another name.
-        let is_top = rules.named.release.contains(&path_text::from_bytes(folder));
+        let is_top =
+            [&path_text::from_bytes(folder), text].iter().any(|it| rules.named.release.contains(*it));
         self.unkept.entry(if is_top { path.clone() } else { folder.to_vec() }).or_insert(path);
     }
 
@@ -83,7 +85,9 @@ impl<'a> Rule<'a> {
     /// A line for each change that may not be made.
     pub fn objections(&self, files: &mut Files) -> Vec<String> {
         let (update, deleted) = (self.update, files.fs.whiteouts.values().cloned().collect());
-        let mut judge = Judge { files, written: Written::default(), after: View::after(update), deleted };
+        let (after, mut diverted) = (View::after(update), linked_keeps(files, &update.rules));
+        diverted.retain(|(path, end)| end_of(files, &after, path) != *end);
+        let mut judge = Judge { files, written: Written::default(), after, deleted, diverted };
         let (mut harms, mut unnamed) = (Vec::new(), Vec::new());
         for change in &update.changes {
             match judge.judge(update, change) {
@@ -162,6 +166,8 @@ struct Judge<'a, 'f> {
     after: View<'a>,
     /// What the program deleted from an earlier base.
     deleted: BTreeSet<String>,
+    /// The kept paths that would lead elsewhere, and where they lead now.
+    diverted: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 impl Judge<'_, '_> {
@@ -233,10 +239,24 @@ impl Judge<'_, '_> {
             }
             None => Some(format!("{} is in its way", shown(self.obstacle(path)?.0))),
             Some(id) => {
+                if let Some(kept) = self.diverted_by(path, id) {
+                    return Some(format!("it leads to {}, which is kept", shown(&kept)));
+                }
                 let own = self.hidden(path, id, change.file.as_ref().map(|file| &file.content))?;
                 Some(format!("it leads to {}, which the program has changed", shown(&own)))
             }
         }
+    }
+
+    /// A kept path that goes through this link, and would no longer lead to the same files.
+    fn diverted_by(&mut self, path: &[u8], id: InodeId) -> Option<Vec<u8>> {
+        if self.diverted.is_empty() || !matches!(self.files.kind(id), Kind::Symlink(_)) {
+            return None;
+        }
+        let target = end_of(self.files, &View::default(), path);
+        let is_on_way = |to: &[u8], step: &[u8]| to == step || folders_above(to).any(|it| it == step);
+        let found = self.diverted.iter().find(|(kept, end)| is_on_way(kept, path) || is_on_way(end, &target));
+        found.map(|(kept, _)| kept.clone())
     }
 
     fn objection_to_keeping(&mut self, path: &[u8]) -> Option<String> {
