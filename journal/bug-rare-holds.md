@@ -17,3 +17,4 @@
 - **Two more, open.** Of 222,000 fresh runs on 1124338f, two had a wait of over 3 s after the storm. Neither cause was traced.
   In 990009824 of `lost-etcd`, a suspension had been lifted and the primary served, but one client got nothing. In 990019685 of `old-disks`, a disk was rolled back as a handover began, and no primary came.
   Test: `seeds::clients_are_served_in_time_after_two_rare_storms`.
+- **The marked seeds play other runs** since the simulator has had [the real TCP and primary](simulator-on-real-parts.md), so their passing shows nothing.
