@@ -27,6 +27,15 @@ and needs `--site-is-off` for a service that is not its cluster's.
 **Backups of 0.3** name no cluster. A service's id and its time of creation never pass through a restore, so an equal one proves the cluster. `restored_from` proves nothing, and is not followed to them.
 Never pruning any of them was simpler, but leaves `--keep` times the fleet's size in the folder for good.
 
+**Found later,** by an independent check of backups, by a model:
+
+| What happened | Now |
+|---|---|
+| West ran a drill from east's last backup, spoiled it, saved it and removed it. East was lost before its next backup. West's `restore kv` took the drill's state, and `restore --all --site-is-off` left the service out, and succeeded | the exception holds only for a service that exists, and without `--site-is-off` |
+| With backups of 0.3, it did so even if east had saved again between the backup that the drill took and the drill's start | backups that name no cluster are rivals of any service that was restored. So a restore in place by 0.3 now costs another cluster an `--at` |
+| `restore --all --site-is-off` took the services of the lost site and of the living one. At the living one, it advised `--accept-loss` for its own | `--all` refuses several clusters |
+| After one clock had been ahead, two saves at once both took the millisecond after the last name, and one replaced the other. With `--keep 1` a cluster had no backup left in 2 rounds of 8, and both commands succeeded | a file never replaces another, and takes the next free millisecond |
+
 **Cost.** About 360 lines more with unit tests, and no time constant. `restore` now reads each listed backup's small file. A restore into a new cluster needs one more option.
 
 **Left.** The file `latest` has one time for each name. So a copy of a shared folder that lacks one cluster's last backup passes as whole, if the other's is later.

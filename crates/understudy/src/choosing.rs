@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::{Cluster, Particulars};
-use control::fleet::Scope;
+use control::fleet::{Fleet, Scope};
 use control::home::ClusterId;
 use control::time::Time;
 use vault::Vault;
@@ -24,6 +24,8 @@ pub struct Choice<'a> {
     /// The only cluster whose backups count.
     pub of: Option<ClusterId>,
     pub is_all: bool,
+    /// Whether the operator has come for another cluster's services.
+    pub site_is_off: bool,
     /// The cluster that they are to be restored in.
     pub own: ClusterId,
 }
@@ -36,9 +38,11 @@ impl Choice<'_> {
         })?;
         let read = |name| Ok((name, lineage::readable(vault, name)?));
         let mut histories = names.into_iter().map(read).collect::<Result<_>>()?;
-        recognize_own(cluster, &mut histories).await?;
+        let fleet = cluster.fleet(Scope::All).await?;
+        recognize_own(cluster, &fleet, &mut histories).await?;
         for (name, history) in histories {
-            let Some((time, latest)) = self.latest(name, &history)? else { continue };
+            let in_place = !self.site_is_off && fleet.service_named(name).is_some();
+            let Some((time, latest)) = self.latest(name, &history, in_place)? else { continue };
             let removal = vault.removal_after(name, latest.id, time)?.map(Time::from);
             match removal.filter(|it| self.is_all && self.is_early_enough(*it)) {
                 Some(removal) => {
@@ -51,8 +55,22 @@ impl Choice<'_> {
         }
         let folder = self.folder.display();
         ensure!(!chosen.is_empty(), "{folder} has no backup to restore: --list shows what it has");
+        self.require_one_site(&chosen)?;
         self.settle_addresses(&mut chosen)?;
         Ok(chosen)
+    }
+
+    /// A site that shares the folder with a lost one still answers, and must not go back.
+    fn require_one_site(&self, chosen: &Chosen) -> Result<()> {
+        let clusters = BTreeSet::from_iter(chosen.values().filter_map(|(_, it)| it.cluster));
+        let labels = Vec::from_iter(clusters.into_iter().map(|it| label(Some(it), Some(self.own))));
+        ensure!(
+            !self.is_all || labels.len() <= 1,
+            "nothing is restored, since {} has the services of the clusters {}: choose one with --cluster. --list shows all",
+            self.folder.display(),
+            labels.join(" and ")
+        );
+        Ok(())
     }
 
     fn is_early_enough(&self, time: Time) -> bool {
@@ -60,7 +78,7 @@ impl Choice<'_> {
     }
 
     /// The last that is early enough, unless the history forks. `history` has those that can be read.
-    fn latest(&self, name: ServiceName, history: &[Listed]) -> Result<Option<Listed>> {
+    fn latest(&self, name: ServiceName, history: &[Listed], in_place: bool) -> Result<Option<Listed>> {
         let (folder, mut times) = (self.folder.display(), self.vault.times(name)?);
         ensure!(!times.is_empty(), "{folder} has no backup of {name}: --all --list shows what it has");
         let find =
@@ -73,7 +91,7 @@ impl Choice<'_> {
         let Some(&(date, time)) = early.iter().max() else {
             let (which, why) = match times.first() {
                 Some(first) => ("from that early", format!("its first is of {}", Time::from(*first))),
-                None => ("by that cluster", "other clusters have made them all".to_owned()),
+                None => ("by that cluster", "none names it".to_owned()),
             };
             ensure!(self.is_all, "{folder} has no backup of {name} {which}: {why}, as --list shows");
             eprintln!("note: {name} is left out, since {folder} has no backup of it {which}: {why}");
@@ -84,7 +102,9 @@ impl Choice<'_> {
             None => (time, self.vault.about(name, time).with_context(|| unreadable(name, time.into()))?),
         };
         let early = Vec::from_iter(early.into_iter().filter_map(|(_, time)| find(time)));
-        if let Some(rival) = lineage::rival(&early, &latest, self.own).filter(|_| self.at != Some(date)) {
+        if let Some(rival) =
+            lineage::rival(&early, &latest, self.own, in_place).filter(|_| self.at != Some(date))
+        {
             bail!(
                 "nothing is restored, since {name} has gone on in two places, and either may be a drill. Take {}, or {}. \
                  --list shows all",
@@ -101,7 +121,8 @@ impl Choice<'_> {
         match it.cluster {
             Some(id) if id == self.own => format!("this cluster's backup of {date} with --cluster {id}"),
             Some(id) => format!("another cluster's backup of {date} with --cluster {id}"),
-            None => format!("a backup that names no cluster with --at {date}"),
+            // With --all, that time would take other services back too.
+            None => format!("a backup that names no cluster with `restore {name} --at {date}`"),
         }
     }
 
@@ -109,17 +130,15 @@ impl Choice<'_> {
     fn settle_addresses(&self, chosen: &mut Chosen) -> Result<()> {
         let (mut by_date, mut holders) = (Vec::from_iter(chosen.clone()), BTreeMap::new());
         by_date.sort_by_cached_key(|(name, (time, _))| self.vault.date_of(*name, *time));
-        for (name, (_, Particulars { address, cluster, .. })) in by_date.into_iter().rev() {
-            let (later, laters_cluster) = *holders.entry(address).or_insert((name, cluster));
+        for (name, (_, Particulars { address, .. })) in by_date.into_iter().rev() {
+            let later = *holders.entry(address).or_insert(name);
             if later == name {
                 continue;
             }
-            let clash = format!("nothing is restored, since {name} and {later} both have {address}");
-            ensure!(self.is_all, "{clash}: name only one");
-            if let Some((one, other)) = cluster.zip(laters_cluster).filter(|(one, other)| one != other) {
-                let [one, other] = [one, other].map(|it| label(Some(it), Some(self.own)));
-                bail!("{clash}, in the clusters {one} and {other}: choose one with --cluster");
-            }
+            ensure!(
+                self.is_all,
+                "nothing is restored, since {name} and {later} both have {address}: name only one"
+            );
             eprintln!(
                 "note: {name} is left out, since {later} has its address, {address}, in a later backup"
             );
@@ -130,14 +149,18 @@ impl Choice<'_> {
 }
 
 /// A backup that names no cluster is this one's if this one has its service, or has removed it.
-async fn recognize_own(cluster: &Cluster, histories: &mut BTreeMap<ServiceName, Vec<Listed>>) -> Result<()> {
+async fn recognize_own(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    histories: &mut BTreeMap<ServiceName, Vec<Listed>>,
+) -> Result<()> {
     let unknown = histories.values().flatten().filter(|(_, it)| it.cluster.is_none());
     let ids = Vec::from_iter(BTreeSet::from_iter(unknown.map(|(_, it)| it.id)));
     if ids.is_empty() {
         return Ok(());
     }
     let mut own = BTreeSet::from_iter(cluster.removed_among(&ids).await?);
-    own.extend(cluster.fleet(Scope::All).await?.services.into_keys());
+    own.extend(fleet.services.keys());
     for history in histories.values_mut() {
         for (_, it) in history.iter_mut().filter(|(_, it)| own.contains(&it.id)) {
             it.cluster.get_or_insert(cluster.id());

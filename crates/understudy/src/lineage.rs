@@ -45,19 +45,28 @@ pub fn infer_clusters(all: &mut [Listed]) {
 /// The last of `all` that may be wanted in the place of `latest`, by an operator of the cluster `own`.
 ///
 /// Nothing in a folder tells a drill from a takeover. So every other cluster's backup is a rival, unless the operator has
-/// already chosen, by restoring this cluster's service from that backup or a later one.
-pub fn rival<'a>(all: &[&'a Listed], (time, latest): &Listed, own: ClusterId) -> Option<&'a Listed> {
+/// restored this cluster's service from that backup or a later one, and now only takes it back `in_place`.
+pub fn rival<'a>(
+    all: &[&'a Listed],
+    (time, latest): &Listed,
+    own: ClusterId,
+    in_place: bool,
+) -> Option<&'a Listed> {
     let is_own = latest.cluster == Some(own);
-    let chosen =
-        all.iter().filter(|(_, it)| it.cluster == Some(own)).filter_map(|(_, it)| it.restored_from).max();
+    let kin = all
+        .iter()
+        .filter(|(_, it)| if is_own { it.cluster == Some(own) } else { is_same_service(it, latest) });
+    let chosen = kin.filter_map(|(_, it)| it.restored_from).max();
+    let is_given_up = |time: &SystemTime| is_own && in_place && Some(Time::from(*time)) <= chosen;
     let first = all.iter().find(|(_, it)| is_same_service(it, latest)).map_or(*time, |(first, _)| *first);
     let began = latest.created.unwrap_or(first.into());
     all.iter().copied().rfind(|(time, other)| match other.cluster {
-        // One cluster never has two services of one name at once.
+        // One cluster never has two services of one name at once. And a restore may have been from anywhere.
         None if is_own || latest.cluster.is_none() => {
-            !is_same_service(other, latest) && Time::from(*time) > began
+            !is_same_service(other, latest)
+                && (Time::from(*time) > began || chosen.is_some() && !is_given_up(time))
         }
-        cluster => cluster != latest.cluster && !(is_own && Some(Time::from(*time)) <= chosen),
+        cluster => cluster != latest.cluster && !is_given_up(time),
     })
 }
 
@@ -91,8 +100,25 @@ pub mod tests {
     }
 
     fn forks_at(own: &str, backups: &[&Value]) -> bool {
+        forks(own, true, backups)
+    }
+
+    fn forks(own: &str, in_place: bool, backups: &[&Value]) -> bool {
         let all = listed(&Vec::from_iter(backups.iter().copied().cloned()));
-        rival(&Vec::from_iter(&all), all.last().unwrap(), own.parse().unwrap()).is_some()
+        rival(&Vec::from_iter(&all), all.last().unwrap(), own.parse().unwrap(), in_place).is_some()
+    }
+
+    #[test]
+    fn a_drill_does_not_stand_for_the_service_that_it_was_restored_from() {
+        for cluster in [Some(EAST), None] {
+            let east = &json!({ "id": 1, "cluster": cluster });
+            let drill =
+                |cluster| json!({ "id": 2, "cluster": cluster, "created": 2500, "restored_from": 1000 });
+            assert!(forks(WEST, false, &[east, &drill(Some(WEST))]));
+            assert!(!forks(WEST, true, &[east, &drill(Some(WEST))]));
+            assert!(forks(WEST, true, &[east, east, &drill(Some(WEST))]));
+            assert!(forks("0000000000000003", false, &[east, east, &drill(None)]));
+        }
     }
 
     #[test]

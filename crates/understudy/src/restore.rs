@@ -87,8 +87,16 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     }
     let (blobs, _folder) = scratch_blobs()?;
     with_cluster(home, async |cluster| {
-        let Arguments { ref services, ref from, at, cluster: of, .. } = arguments;
-        let choice = Choice { vault: &vault, folder: from, at, of, is_all: services.all, own: cluster.id() };
+        let Arguments { ref services, ref from, at, cluster: of, site_is_off, .. } = arguments;
+        let choice = Choice {
+            vault: &vault,
+            folder: from,
+            at,
+            of,
+            is_all: services.all,
+            site_is_off,
+            own: cluster.id(),
+        };
         let chosen = choice.among(names, cluster).await?;
         let prepared = prepare(cluster, &vault, chosen, &arguments, &blobs).await;
         let (imports, networks) = prepared.context("nothing is restored")?;

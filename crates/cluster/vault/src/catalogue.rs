@@ -18,6 +18,8 @@ use crate::{Backup, Vault};
 /// The end of the name of a file which says that a service had been removed by then. It holds that service's id.
 const REMOVED: &str = ".removed";
 const LATEST: &str = "latest";
+/// Between the times in two files' names.
+const LEAST_STEP: Duration = Duration::from_millis(1);
 
 impl Vault {
     /// Those that have any backup, in order.
@@ -64,8 +66,8 @@ impl Vault {
     }
 
     pub fn note_removal(&self, name: ServiceName, id: ServiceId) -> Result<()> {
-        let file = format_time(self.next_time(name, now()?)?) + REMOVED;
-        self.write_for(&self.0.path.join(INCOMING), name, &file, &serde_json::to_vec(&id)?).map(drop)
+        let (staging, time) = (self.0.path.join(INCOMING), self.next_time(name, now()?)?);
+        self.write_for(&staging, name, (time, REMOVED), |_| serde_json::to_vec(&id)).map(drop)
     }
 
     /// Removed services are left out, since an operator may delete their backups.
@@ -118,14 +120,18 @@ impl Vault {
         Ok(backup)
     }
 
-    pub(crate) fn add(&self, turn: &Turn, backup: &Backup<impl Serialize>) -> Result<u64> {
-        self.write_for(turn.path(), backup.name, &format_time(backup.time), &serde_json::to_vec(backup)?)
+    /// Gives the time that names it, and its file's size.
+    pub(crate) fn add(&self, turn: &Turn, mut backup: Backup<impl Serialize>) -> Result<(SystemTime, u64)> {
+        self.write_for(turn.path(), backup.name, (backup.time, ""), |time| {
+            backup.time = time;
+            serde_json::to_vec(&backup)
+        })
     }
 
     /// After a clock has been set back, the newest backup must not pass for the oldest, and be pruned.
     pub(crate) fn next_time(&self, name: ServiceName, now: SystemTime) -> Result<SystemTime> {
         let latest = self.times(name)?.into_iter().chain(self.removals(name)?).max();
-        Ok(latest.map_or(now, |latest| now.max(latest + Duration::from_millis(1))))
+        Ok(latest.map_or(now, |latest| now.max(latest + LEAST_STEP)))
     }
 
     fn removals(&self, name: ServiceName) -> Result<Vec<SystemTime>> {
@@ -140,11 +146,24 @@ impl Vault {
         self.folder_of(name).join(format_time(time))
     }
 
-    fn write_for(&self, staging: &Path, name: ServiceName, file: &str, contents: &[u8]) -> Result<u64> {
+    /// Names the file for the first time from `time` on that is free: another command may have picked the same one.
+    fn write_for(
+        &self,
+        staging: &Path,
+        name: ServiceName,
+        (mut time, ending): (SystemTime, &str),
+        mut contents: impl FnMut(SystemTime) -> serde_json::Result<Vec<u8>>,
+    ) -> Result<(SystemTime, u64)> {
         let folder = self.folder_of(name);
-        let size = self.0.write_through(staging, &folder.join(file), contents)?;
-        folder.ancestors().take(3).try_for_each(sync)?;
-        Ok(size)
+        loop {
+            if let Some(size) =
+                self.0.write_new(staging, &folder.join(format_time(time) + ending), &contents(time)?)?
+            {
+                folder.ancestors().take(3).try_for_each(sync)?;
+                return Ok((time, size));
+            }
+            time += LEAST_STEP;
+        }
     }
 }
 

@@ -75,18 +75,29 @@ impl Folder {
 
     /// Returns the file's size. Its name is durable once its folder has been [synced](sync).
     pub fn write(&self, path: &Path, contents: &[u8]) -> Result<u64> {
-        self.write_through(&self.path.join(INCOMING), path, contents)
+        let (file, size) = self.stage(&self.path.join(INCOMING), path, contents)?;
+        file.persist(path).map_err(io::Error::from).with_context(|| self.unwritable())?;
+        Ok(size)
     }
 
-    /// Until it is whole, the file is in the folder `staging`.
-    pub fn write_through(&self, staging: &Path, path: &Path, contents: &[u8]) -> Result<u64> {
+    /// The same, or nothing if the name is taken. Until it is whole, the file is in the folder `staging`.
+    pub fn write_new(&self, staging: &Path, path: &Path, contents: &[u8]) -> Result<Option<u64>> {
+        let (file, size) = self.stage(staging, path, contents)?;
+        match file.persist_noclobber(path).map_err(io::Error::from) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(None),
+            outcome => outcome.map(|_| Some(size)).with_context(|| self.unwritable()),
+        }
+    }
+
+    fn stage(&self, staging: &Path, path: &Path, contents: &[u8]) -> Result<(NamedTempFile, u64)> {
         let sealed = self.sealer.seal(contents);
-        let write = || {
-            create_private_folder(path.parent().expect("it is in the folder"))?;
-            io::Result::Ok(unnamed(staging, &sealed)?.persist(path)?)
-        };
-        write().with_context(|| format!("can't write in {}", self.path.display()))?;
-        Ok(sealed.len() as u64)
+        let file = create_private_folder(path.parent().expect("it is in the folder"))
+            .and_then(|()| unnamed(staging, &sealed));
+        Ok((file.with_context(|| self.unwritable())?, sealed.len() as u64))
+    }
+
+    fn unwritable(&self) -> String {
+        format!("can't write in {}", self.path.display())
     }
 
     pub fn read(&self, path: &Path) -> Result<Vec<u8>> {

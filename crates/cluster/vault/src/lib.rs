@@ -88,8 +88,8 @@ impl Vault {
         seams.write_all(&postcard::to_stdvec(&bundle::take_apart(export, &mut head, &mut state)?)?)?;
         let (head, state, seams) = (head.finish()?, state.finish()?, seams.finish()?);
         let (size, in_chunks) = (head.length + state.length, saving.finish()?);
-        let in_catalogue =
-            self.add(&turn, &Backup { name, time, dated: Some(dated), about, head, state, seams })?;
+        let (time, in_catalogue) =
+            self.add(&turn, Backup { name, time, dated: Some(dated), about, head, state, seams })?;
         Ok(Saved { time, dated, size, stored: in_chunks + in_catalogue })
     }
 

@@ -237,6 +237,29 @@ fn a_copy_of_the_folder_that_lacks_a_services_last_backup_is_not_whole() {
 }
 
 #[test]
+fn two_saves_that_pick_one_time_are_both_kept() {
+    /// Gives no bytes, and does something when it is asked for them.
+    struct Meanwhile<F>(F);
+    impl<F: FnMut()> Read for Meanwhile<F> {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            self.0();
+            Ok(0)
+        }
+    }
+    let (rig, mut quick) = (Rig::new(None), None);
+    // After a clock that was ahead, each takes the millisecond that follows the last name.
+    let folder = rig.open().folder_of(name());
+    fs::create_dir_all(&folder)
+        .and_then(|()| fs::write(folder.join("2999-01-01T00_00_00.000Z.removed"), ""))
+        .unwrap();
+    let export = rig.export(&image_of(1));
+    let mut overtaken = Meanwhile(|| quick = Some(rig.save(&image_of(2)).time)).chain(&export[..]);
+    let slow = rig.open().save(name(), "another cluster's", &mut overtaken).unwrap().time;
+    let abouts = [quick.unwrap(), slow].map(|time| rig.open().about::<String>(name(), time).unwrap());
+    assert_eq!(abouts, ["a secret", "another cluster's"]);
+}
+
+#[test]
 fn a_removal_is_of_one_service_and_not_of_its_namesakes() {
     let (rig, [kept, removed]) = (Rig::new(None), [1, 2].map(model::ServiceId));
     let ([first, second], vault) = ([1, 2].map(|seed| rig.save(&image_of(seed)).time), rig.open());

@@ -133,6 +133,7 @@ fn a_drill_in_a_second_cluster_neither_prunes_nor_replaces_the_backups_of_the_fi
     (0..3).for_each(|_| drop(west.ok(&backup)));
     west.ok("rm kv");
     west.ok(&backup);
+    west.refused(&format!("{restore} kv"), "two places");
     assert_eq!(Vec::from_iter(listed().iter().map(|it| it.contains("this one"))), [true, true, false, false]);
 
     // It stays the same cluster, with the same backups.
@@ -147,6 +148,18 @@ fn a_drill_in_a_second_cluster_neither_prunes_nor_replaces_the_backups_of_the_fi
     let second = listed()[0].split_whitespace().nth(1).unwrap().to_owned();
     east.ok(&format!("{restore} --all --cluster {own} --at {second} --accept-loss"));
     assert_eq!(count(&east), 3);
+
+    // Here east saves nothing after the drill has begun.
+    let (backup, restore) = (format!("backup --all --to {vault}/other"), format!("{restore}/other"));
+    east.ok(&backup);
+    west.ok(&format!("{restore} kv --site-is-off"));
+    west.ok("run own --address 10.200.0.9 -- sleep 600");
+    west.ok(&format!("backup own --to {vault}/other"));
+    west.refused(&format!("{restore} --all --site-is-off --accept-loss"), "choose one with --cluster");
+    west.ok(&backup);
+    west.refused(&format!("{restore} kv --site-is-off --accept-loss"), "two places");
+    west.ok("rm kv");
+    west.refused(&format!("{restore} kv"), "two places");
 }
 
 #[test]
