@@ -34,8 +34,19 @@ A new cluster never does it, since a compaction cancels the watches that lag.
 
 **What failed.** Admission wrote a spec only if no service had its digest. After a lost key, a restore to the previous spec then waited for ever for a spec that nobody could open. The upgrade test found it, and admission now always writes.
 
+## Found later
+
+By an independent check of secrets, by a model:
+
+- Control daemons that were issued anew didn't know their key to be shared. While one was away, the others wrote specs in the clear, which the write-ahead log kept.
+  The authority's folder now says that its cluster was made with the key. In an upgraded cluster, a spec that is sealed with a key shows that it is shared.
+- `run app -e A=1 B=secret server` took `B=secret` for the program, and so put it in the error and in the node's report in etcd. Such a command is refused.
+- Refusals of a command line repeated a stray `KEY=VALUE`, and any refusal repeated an `--env` that it could not read. Neither is shown now.
+
 ## Left
 
+- A stray word without `=`, such as the second half of a value that lacks its quotes, is repeated in the refusal.
+- An upgraded cluster that loses both its control daemons' folders and either etcd or a generated key writes specs in the clear until all those daemons are back.
 - etcd's write-ahead log keeps earlier values until etcd drops its files. No call of etcd's forces that. A member that rejoins with an empty disk has none.
 - A spec's digest is a plain hash, which nodes of 0.3 check. Whoever knows the rest of a spec can try guesses against it.
 

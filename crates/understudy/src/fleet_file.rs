@@ -5,12 +5,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
-use clap::error::{ContextKind, ErrorKind};
+use clap::error::ErrorKind;
 
 use crate::program::only_after_dashes;
 use crate::references::Reference;
 use crate::run::ServiceOptions;
 use crate::text_file::place;
+use crate::variables::without_values;
 
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, mut_arg("command", only_after_dashes))]
@@ -96,19 +97,6 @@ pub fn parse_words(words: Vec<String>) -> Result<Line> {
     })
 }
 
-/// A `KEY=VALUE` that is astray may have a password. Only one that another option has taken is left whole.
-fn without_values(error: &clap::Error, words: &[String]) -> String {
-    let option = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
-    let (message, is_of_another) =
-        (error.to_string(), option.starts_with("--") && !option.starts_with("--env"));
-    let pairs =
-        words.iter().filter(|_| !is_of_another).map(|word| word.strip_prefix("--env=").unwrap_or(word));
-    let mut pairs = Vec::from_iter(pairs.filter_map(|pair| Some((pair, pair.split_once('=')?.0))));
-    // One may be a part of another.
-    pairs.sort_by_key(|(pair, _)| std::cmp::Reverse(pair.len()));
-    pairs.into_iter().fold(message, |message, (pair, key)| message.replace(pair, &format!("{key}=...")))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -160,6 +148,10 @@ mod tests {
         {
             let error = programs(line).unwrap_err();
             assert!(error.contains("=...") && !error.contains("sesame"), "{error}");
+        }
+        for line in ["a -e A:sesame -- true", "a -e=sesame -- true", "a -e'=sesame' -- true"] {
+            let error = programs(line).unwrap_err();
+            assert!(error.contains("KEY=VALUE") && !error.contains("sesame"), "{error}");
         }
     }
 

@@ -94,8 +94,16 @@ struct Arguments {
 impl Arguments {
     fn read() -> Self {
         let mut command = help::with_groups(Self::command());
-        Self::from_arg_matches(&command.get_matches_mut())
-            .unwrap_or_else(|error| error.format(&mut command).exit())
+        let matches = command.try_get_matches_from_mut(std::env::args_os()).unwrap_or_else(|error| {
+            let words = Vec::from_iter(std::env::args_os().map(|it| it.to_string_lossy().into_owned()));
+            let message = variables::without_values(&error, &words);
+            if error.use_stderr() && message != error.to_string() {
+                eprint!("{message}");
+                std::process::exit(error.exit_code());
+            }
+            error.exit()
+        });
+        Self::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut command).exit())
     }
 }
 

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use wire::ProgramSpec;
 
 use crate::images::Images;
-use crate::variables::{parse_variable, read_variables};
+use crate::variables::{parse_variable, read_variables, require_no_variable};
 
 pub const DEFAULT_MEMORY: u64 = 4 << 30;
 
@@ -241,6 +241,7 @@ impl ProgramOptions {
         if !command.is_empty() {
             spec.command =
                 spec.image.iter().flat_map(|image| image.entrypoint.clone()).chain(command).collect();
+            require_no_variable(&spec.command[0])?;
         }
         env.into_iter().for_each(|pair| spec.set_variable(pair));
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use clap::error::ContextKind;
 
 use crate::text_file::{place, read_lines};
 
@@ -10,6 +11,35 @@ pub fn parse_variable(text: &str) -> Result<String, &'static str> {
     match text.split_once('=') {
         Some((key, _)) if !key.is_empty() => Ok(text.into()),
         _ => Err("write it as KEY=VALUE"),
+    }
+}
+
+/// The refusal of `words`, without what may be a password: the value of a `KEY=VALUE` that is astray, and all that
+/// `--env` could not read. Only a pair that another option has taken is left whole.
+pub fn without_values(error: &clap::Error, words: &[String]) -> String {
+    let context = |kind| error.get(kind).map(ToString::to_string).unwrap_or_default();
+    let (message, option) = (error.to_string(), context(ContextKind::InvalidArg));
+    if option.starts_with("--env <") {
+        let value = context(ContextKind::InvalidValue);
+        let shown = if value.starts_with('=') { "'=...'" } else { "'...'" };
+        return message.replacen(&format!("value '{value}'"), &format!("value {shown}"), 1);
+    }
+    let is_of_another = option.starts_with("--") && !option.starts_with("--env");
+    let pairs = words.iter().filter(|_| !is_of_another);
+    let mut pairs = Vec::from_iter(pairs.filter_map(|pair| Some((pair, pair.split_once('=')?.0))));
+    // One may be a part of another.
+    pairs.sort_by_key(|(pair, _)| std::cmp::Reverse(pair.len()));
+    pairs.into_iter().fold(message, |message, (pair, key)| message.replace(pair, &format!("{key}=...")))
+}
+
+/// A shell would take `KEY=VALUE` before a command for a variable. As a program's name, it would be in every report.
+pub fn require_no_variable(program: &str) -> Result<()> {
+    let is_name = |key: &&str| key.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    match program.split_once('=').map(|(key, _)| key).filter(is_name) {
+        Some(key) => bail!(
+            "the command begins with {key}=..., which is no program: give each variable an --env of its own"
+        ),
+        None => Ok(()),
     }
 }
 

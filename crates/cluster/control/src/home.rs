@@ -187,12 +187,18 @@ impl Home {
         let authority = Authority::open(&self.0.join(AUTHORITY_FOLDER))?;
         authority.issue(Identity::new(Role::Admin, "admin")?, &[])?.save(&self.credentials_folder())?;
         replace_file(&self.new_cluster_token(), b"")?;
+        replace_file(&self.always_sealed(), b"")?;
         self.write(CLUSTER_FILE, cluster)
     }
 
     /// Only this file tells a new cluster's etcd from one that was wiped.
     pub fn new_cluster_token(&self) -> PathBuf {
         self.0.join(NEW_CLUSTER_FILE)
+    }
+
+    /// This file says that the cluster has never had a control daemon without the authority's key for specs.
+    fn always_sealed(&self) -> PathBuf {
+        self.0.join(AUTHORITY_FOLDER).join("always-sealed")
     }
 
     /// Fills `into` with all that one daemon or operator needs.
@@ -203,7 +209,7 @@ impl Home {
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
         create_private_folder(&into.0)?;
         authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
-        into.take_spec_key(holder, &authority, self.new_cluster_token().exists())?;
+        into.take_spec_key(holder, &authority, self.always_sealed().exists())?;
         let list = Revoked::in_folder(&into.credentials_folder())?;
         list.extend(revoked.holders().into_iter().map(|holder| (holder, None)));
         list.save()?;
@@ -218,7 +224,7 @@ impl Home {
         let authority = self.authority()?;
         let renewed = authority.renew(&issued.credentials_folder(), &addresses);
         let renewed = renewed.with_context(|| format!("can't renew {}", issued.0.display()))?;
-        issued.take_spec_key(renewed.identity(), &authority, false).map(|()| renewed)
+        issued.take_spec_key(renewed.identity(), &authority, self.always_sealed().exists()).map(|()| renewed)
     }
 
     /// Only control daemons read specs in etcd.

@@ -70,7 +70,7 @@ impl Key {
 }
 
 impl Keyring {
-    /// `is_shared` if the cluster is being made, so that all its control daemons get it.
+    /// `is_shared` if the cluster was made with it, so that all its control daemons get it.
     pub fn issued_by(authority: &Authority, is_shared: bool) -> Self {
         Self(vec![Key { secret: authority.derive_secret("understudy spec key"), is_issued: true, is_shared }])
     }
@@ -105,6 +105,11 @@ impl Keyring {
     /// Once every control daemon has saved all of these.
     pub fn into_shared(self) -> Self {
         Self(self.0.into_iter().map(|key| Key { is_shared: true, ..key }).collect())
+    }
+
+    /// The key that has sealed a value, if it is one of these. It was shared by then.
+    pub fn that_sealed(&self, value: &[u8]) -> Self {
+        Self(Vec::from_iter(self.key_of(value).copied())).into_shared()
     }
 
     /// The one to seal with.
@@ -157,6 +162,15 @@ mod tests {
             flipped[place] ^= 1;
             assert!(ring.open("a", &flipped).is_err() && ring.open("a", &sealed[..place]).is_err());
         }
+    }
+
+    #[test]
+    fn a_key_that_is_issued_anew_seals_at_once_if_it_has_sealed_before() {
+        let authority = Authority::generate().unwrap();
+        let sealed = Keyring::issued_by(&authority, true).current().unwrap().seal("a", b"sesame".into());
+        let ring = Keyring::issued_by(&authority, false);
+        assert!(ring.that_sealed(&sealed).current().is_some());
+        assert!(ring.that_sealed(b"plain").is_empty() && Keyring::generate().that_sealed(&sealed).is_empty());
     }
 
     #[test]

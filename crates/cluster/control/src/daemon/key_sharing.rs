@@ -20,6 +20,7 @@ use wire::{Credentials, Role};
 use crate::fleet::Fleet;
 use crate::https::{Connection, Failure};
 use crate::keyring::{ISSUED_FILE, Key, Keyring, SAVED_FILE};
+use crate::store::Session;
 
 const EXCHANGE: &str = "/v1/spec-keys";
 /// Also how long a daemon has to answer.
@@ -74,6 +75,18 @@ impl SharedKeys {
         let is_upgraded = fleet.state_version() >= SEALED_SINCE
             || fleet.services.values().any(|it| it.placement.state_version >= SEALED_SINCE);
         self.ring.borrow().current().filter(|_| is_upgraded && *self.peers.borrow() != Peers::SomeTooOld)
+    }
+
+    /// A daemon that is issued anew goes on sealing as its cluster has, though another one is away.
+    pub async fn resume(&self, session: &Session, fleet: &Fleet) -> Result<()> {
+        if self.ring().current().is_none()
+            && let Some(service) = fleet.services.values().next()
+            && let Some(value) = session.stored_spec(&service.spec).await?
+            && let Err(error) = self.take_in(self.ring().that_sealed(&value)).await
+        {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
     }
 
     /// `daemons` includes this one.

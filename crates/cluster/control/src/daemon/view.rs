@@ -56,6 +56,7 @@ impl View {
             mirror.take_in(&batch, &credentials)?;
             seen = batch.iter().map(Change::revision).fold(seen, Revision::max);
         }
+        keys.resume(&session, &mirror.fleet).await?;
         let is_in_doubt = match earlier {
             Some(earlier) => mirror.succeed(&earlier.borrow()),
             None => !mirror.fleet.services.is_empty(),

@@ -151,6 +151,11 @@ impl Session {
         Ok(self.entry(key).await?.map_or(0, |entry| entry.mod_revision()))
     }
 
+    /// As etcd has it.
+    pub async fn stored_spec(&self, digest: &SpecDigest) -> Result<Option<Vec<u8>>> {
+        Ok(self.entry(&keys::spec(digest)).await?.map(|entry| entry.value().to_vec()))
+    }
+
     pub async fn spec(&self, digest: &SpecDigest, ring: &Keyring) -> Result<Option<ServiceSpec>> {
         let key = keys::spec(digest);
         let Some(entry) = self.entry(&key).await? else { return Ok(None) };

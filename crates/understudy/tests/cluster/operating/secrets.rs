@@ -31,6 +31,17 @@ fn write(cluster: &TestCluster, file: &str, text: &str) {
     fs::write(cluster.scratch(file), text).unwrap();
 }
 
+/// Leaves the control daemons off, with no key in their credentials but the authority's.
+fn issue_control_anew(cluster: &TestCluster) {
+    cluster.ok("dev fault kill control");
+    for folder in CONTROL_DAEMONS.map(|it| cluster.lab.folder(it)) {
+        [ISSUED_FILE, SAVED_FILE]
+            .iter()
+            .for_each(|it| fs::remove_file(folder.join("credentials").join(it)).unwrap());
+        cluster.ok(&format!("renew {}", folder.display()));
+    }
+}
+
 /// For a command that comes while the control plane may be finding its feet.
 fn eventually(cluster: &TestCluster, command: &str) -> String {
     let output = await_value(|| cluster.command(command).output().unwrap(), |it| it.status.success());
@@ -51,6 +62,11 @@ fn values_are_shown_only_if_asked_for_and_a_reference_stands_for_each() {
         "{changes}"
     );
     let mut shown = vec![first.clone(), changes, cluster.ok(apply)];
+    for slip in ["update app -e A=1 B", "run other -e A=1 B", "run other -- B", "exec app -e "] {
+        let refusal = cluster.command(&format!("{slip}={SECRET} true")).output().unwrap();
+        assert!(!refusal.status.success(), "{slip}");
+        shown.push(String::from_utf8(refusal.stderr).unwrap());
+    }
     shown.extend(["spec", "status", "status app", "status app --json", "events"].map(|it| cluster.ok(it)));
     shown.extend(
         cluster.lab.layout().machines().iter().flat_map(|it| fs::read_to_string(cluster.lab.log(*it))),
@@ -82,13 +98,7 @@ fn values_are_shown_only_if_asked_for_and_a_reference_stands_for_each() {
 
     // The control plane is set up anew, from the authority and a copy of etcd.
     lost_etcd::back_up(&cluster);
-    cluster.ok("dev fault kill control");
-    for folder in CONTROL_DAEMONS.map(|it| cluster.lab.folder(it)) {
-        [ISSUED_FILE, SAVED_FILE]
-            .iter()
-            .for_each(|it| fs::remove_file(folder.join("credentials").join(it)).unwrap());
-        cluster.ok(&format!("renew {}", folder.display()));
-    }
+    issue_control_anew(&cluster);
     cluster.ok("dev fault wipe control");
     lost_etcd::restore(&cluster);
     assert_eq!(eventually(&cluster, "apply -f fleet"), "0 started, 1 unchanged\n");
@@ -99,6 +109,12 @@ fn values_are_shown_only_if_asked_for_and_a_reference_stands_for_each() {
 
     lost_etcd::wipe_and_reclaim(&cluster);
     assert_eq!(cluster.ok("spec"), first);
+    assert_eq!(in_etcd(&cluster, ""), "");
+
+    // And from the authority alone, with one daemon still away.
+    issue_control_anew(&cluster);
+    cluster.ok("dev fault wipe etcd c1 c2");
+    lost_etcd::reclaim(&cluster);
     assert_eq!(in_etcd(&cluster, ""), "");
 }
 
