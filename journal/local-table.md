@@ -30,4 +30,15 @@ A seccomp filter can't see a descriptor, and can't be widened. The setting can c
 | **Go by the spec, and restart a replica whose spec comes to ask** | Built. All of a service's replicas restart together, as in a power cut, so it is done only where the disks have everything. The program restarts for that update anyway. |
 | **`node --allow-modify-ldt`** | Built, for a program that has segments and no such spec. Without it that program's sandbox fails on the new replica, with a message that names the option. |
 
+## An operator who overlooks the option
+
+Found by an independent check of the sandbox, by a model, which upgraded four nodes from 0.3 under load. The program's root had set the sysctl.
+
+| The program | What happened | Now |
+|---|---|---|
+| makes a segment in a child, for each request | The call gave `ENOSYS` after the handover. The server exited, and its memory was lost. | A program that has the setting is never refused. The sandbox fails, so nothing is committed. Root's write of the setting is what a narrow jail refuses. |
+| keeps a segment | Three drains passed, and `status` said `protected`. The fourth held the clients, with the cause. Restarts with the option lost nothing, in either mode. | A replica reports that it could not run its image, and control doesn't count it as a copy. The first drain onto such a node waits and says why, while the old primary serves. |
+
+The first kind gets no warning while it has no segment: every service of 0.2 has the setting, so that tells nothing.
+
 **Tests.** `tests/syscalls/i386/segments.c`, the sandbox's `segments::*`, and the cluster's `segments::*`, which also goes to and from a node of 0.3.

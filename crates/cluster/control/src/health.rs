@@ -195,9 +195,10 @@ impl<'a> Health<'a> {
         self.of(node).is_some_and(|it| it.disk_error.is_some() || it.keeps_ending)
     }
 
-    /// The current copies: those that the primary vouches for, and that answer for themselves too.
+    /// The current copies: those that the primary vouches for, that answer for themselves too, and that could take over.
     pub fn copies(&self) -> Vec<NodeId> {
-        self.current_voters().filter(|node| !self.has_disk_error(*node)).collect()
+        let is_sound = |it: &model::Report| it.disk_error.is_none() && it.obstacle.is_none();
+        self.current_voters().filter(|node| self.of(*node).is_some_and(is_sound)).collect()
     }
 
     fn current_voters(&self) -> impl Iterator<Item = NodeId> {
@@ -400,7 +401,7 @@ impl<'a> Health<'a> {
             let Some((_, replica)) = self.replicas().find(|(from, _)| *from == node) else {
                 return Some(format!("no word from {node}"));
             };
-            if let Some(error) = &replica.disk_error {
+            if let Some(error) = replica.disk_error.as_ref().or(replica.obstacle.as_ref()) {
                 return Some(format!("on {node}, {error}"));
             } else if replica.lacks_memory {
                 let advice = "free some there, or raise its limit with `understudy update --memory`";

@@ -101,6 +101,7 @@ impl Bounded for Report {
             differences,
             holding,
             disk_error,
+            obstacle,
             throttled,
             members,
             unsupported_calls,
@@ -132,7 +133,7 @@ impl Bounded for Report {
             disk_warnings: _,
         } = self;
         [generation, revision, differences].into_iter().for_each(|figure| cuts.figure(figure));
-        [holding, disk_error, throttled].into_iter().for_each(|text| text.bound(cuts));
+        [holding, disk_error, obstacle, throttled].into_iter().for_each(|text| text.bound(cuts));
         cuts.list(members, MOST_MEMBERS);
         members.iter_mut().flat_map(|it| &mut it.copied_percent).for_each(|it| cuts.at_most(it, 100));
         cuts.list(unsupported_calls, MOST_CALLS);

@@ -57,6 +57,9 @@ pub struct Report {
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
     #[serde(default)]
     pub disk_error: Option<String>,
+    /// Why it could not run the program of which it has a copy. It votes, but is no copy that could take over.
+    #[serde(default)]
+    pub obstacle: Option<String>,
     /// Whether its process was killed for want of memory, and no later one has loaded a copy. The daemon says this.
     #[serde(default)]
     pub lacks_memory: bool,

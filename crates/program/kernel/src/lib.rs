@@ -48,7 +48,7 @@ pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
 pub use crate::launch::{Launch, LaunchError};
 pub use crate::memory::{Backing, Mapping, SpaceId};
 pub use crate::run::{Next, Sleep, Trap};
-pub use crate::task::{ExitStatus, Pid, Tid};
+pub use crate::task::{ExitStatus, LOCAL_SEGMENTS, Pid, Tid};
 
 /// The version of Linux that programs are told they run on.
 const RELEASE: &str = "6.1.0-understudy";

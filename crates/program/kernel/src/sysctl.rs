@@ -4,6 +4,7 @@ use abi::Errno;
 use model::Sysctl;
 
 use crate::Kernel;
+use crate::call::Call;
 
 impl Kernel {
     pub(crate) fn sysctl(&self, sysctl: Sysctl) -> u64 {
@@ -37,6 +38,20 @@ impl Kernel {
             self.sysctls.insert(sysctl as u8, number);
         }
         Ok(())
+    }
+}
+
+impl Call<'_> {
+    /// Root can't turn on a call that this host would not make: the program could then not go on here.
+    pub(crate) fn write_sysctl(&mut self, name: &str, value: &str) -> Result<(), Errno> {
+        let turns_on = Sysctl::parse(name, value).is_ok_and(|it| it.contains(&(Sysctl::LocalSegments, 1)))
+            && self.kernel.sysctl(Sysctl::LocalSegments) == 0;
+        if turns_on && !self.host.has_local_tables() {
+            let cause = "sysctl kernel.modify_ldt=1 on a node that lacks that call, or --allow-modify-ldt";
+            self.kernel.tasks.note_unsupported(cause.into());
+            return Err(Errno::EPERM);
+        }
+        self.kernel.set_sysctl(name, value)
     }
 }
 

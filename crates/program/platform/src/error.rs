@@ -9,8 +9,8 @@ pub enum Error {
     #[error("this machine's processor or kernel lacks {0}, which the sandbox needs")]
     Lacks(&'static str),
     #[error(
-        "the program has segments of modify_ldt, and this replica may not make that call. Its node needs a Linux with \
-         CONFIG_MODIFY_LDT_SYSCALL, and a restart with --allow-modify-ldt"
+        "the program uses modify_ldt, which this replica may not call. Restart such nodes, one at a time and with no \
+         drain, as `understudy node --allow-modify-ldt`, on a Linux with CONFIG_MODIFY_LDT_SYSCALL"
     )]
     NoLocalTables,
     #[error("the host refused to {action}: {cause}{}", advice(cause))]

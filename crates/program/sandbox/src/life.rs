@@ -126,6 +126,12 @@ impl Sandbox {
         Format::is_stamped(image)
     }
 
+    /// Why this process could not go on with the image's program, as far as the image tells.
+    pub fn obstacle_to(image: &Image) -> Option<Error> {
+        let has_segments = state::RecordSource::records(image, kernel::LOCAL_SEGMENTS).next().is_some();
+        (has_segments && !platform::has_local_tables()).then(|| platform::Error::NoLocalTables.into())
+    }
+
     /// The tree that the image's program began with.
     pub fn first_tree_of(image: &Image) -> Option<ContentHash> {
         Format::of(image).and_then(|format| format.read(image, Records::load)).ok()?.first_files().tree

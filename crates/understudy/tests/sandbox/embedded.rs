@@ -45,9 +45,14 @@ pub fn run_for(sandbox: &mut Sandbox, span: Duration) -> Result<(), Error> {
 pub fn on_a_host_that_refuses(call: i64, test: impl FnOnce() + Send + 'static) {
     let (refused, refusal) = ([(call, Vec::new())].into(), SeccompAction::Errno(libc::EPERM as u32));
     let filter = SeccompFilter::new(refused, SeccompAction::Allow, refusal, TargetArch::x86_64).unwrap();
+    let mut filter = BpfProgram::try_from(filter).unwrap();
+    // It would kill a process for any 32-bit call.
+    for instruction in filter.iter_mut().filter(|it| it.k == libc::SECCOMP_RET_KILL_PROCESS) {
+        instruction.k = libc::SECCOMP_RET_ALLOW;
+    }
     // The filter stays with its thread.
     let on_such_a_host = std::thread::spawn(move || {
-        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        seccompiler::apply_filter(&filter).unwrap();
         test();
     });
     on_such_a_host.join().unwrap();

@@ -22,6 +22,7 @@ pub fn all() -> Vec<Trial> {
         a_local_selector_that_is_read_means_the_same_in_another_thread,
         local_segments_are_refused_unless_asked_for,
         a_program_with_local_segments_does_not_run_where_the_host_has_none,
+        a_program_that_was_granted_modify_ldt_is_not_refused_it_where_the_host_has_none,
         local_selectors_are_stored_as_release_0_3_reads_them_until_the_upgrade,
     ]
 }
@@ -64,13 +65,32 @@ fn a_program_with_local_segments_does_not_run_where_the_host_has_none() {
     let mut sandbox = embedded::start(setup.clone());
     exchange(&mut sandbox);
     let image = sandbox.into_image();
+    assert!(Sandbox::obstacle_to(&image).is_none());
     on_a_host_that_refuses(libc::SYS_modify_ldt, || {
-        let (mut sandbox, mut guard) = (restore(Purpose::GoOn, setup, image).unwrap(), HangGuard::new());
-        sandbox.give_input(b"x");
-        let mut run = || guard.check().map(|()| run_for(&mut sandbox, Duration::from_millis(10))).unwrap();
-        let error = std::iter::repeat_with(&mut run).find_map(Result::err).unwrap().to_string();
-        assert!(error.contains("--allow-modify-ldt"), "{error}");
+        assert!(Sandbox::obstacle_to(&image).unwrap().to_string().contains("--allow-modify-ldt"));
+        expect_failure_for_want_of_the_call(setup, image);
     });
+}
+
+fn a_program_that_was_granted_modify_ldt_is_not_refused_it_where_the_host_has_none() {
+    let blobs = tempfile::tempdir().unwrap();
+    let mut setup = segmented(blobs.path());
+    setup.program.command = ["sh", "-c", "head -c1; exec /segmented"].map(String::from).into();
+    let mut sandbox = embedded::start(setup.clone());
+    run_until(&mut sandbox, |_| true);
+    let image = sandbox.into_image();
+    on_a_host_that_refuses(libc::SYS_modify_ldt, || {
+        assert!(Sandbox::obstacle_to(&image).is_none());
+        expect_failure_for_want_of_the_call(setup, image);
+    });
+}
+
+fn expect_failure_for_want_of_the_call(setup: Setup, image: Image) {
+    let (mut sandbox, mut guard) = (restore(Purpose::GoOn, setup, image).unwrap(), HangGuard::new());
+    sandbox.give_input(b"x");
+    let mut run = || guard.check().map(|()| run_for(&mut sandbox, Duration::from_millis(10))).unwrap();
+    let error = std::iter::repeat_with(&mut run).find_map(Result::err).unwrap().to_string();
+    assert!(error.contains("--allow-modify-ldt"), "{error}");
 }
 
 fn local_selectors_are_stored_as_release_0_3_reads_them_until_the_upgrade() {

@@ -106,6 +106,7 @@ fn fit(reports: &mut Reports) {
         let model::Report {
             holding,
             disk_error,
+            obstacle,
             throttled,
             program,
             members,
@@ -114,7 +115,7 @@ fn fit(reports: &mut Reports) {
             ..
         } = &mut report.replica;
         let reason = if let ProgramState::Exited(exit) = program { Some(&mut exit.reason) } else { None };
-        let texts = [holding, disk_error, throttled].into_iter().flatten().chain(reason);
+        let texts = [holding, disk_error, obstacle, throttled].into_iter().flatten().chain(reason);
         texts.for_each(|text| *text = printable(text, FEW_LETTERS));
         members.truncate(FEW_MEMBERS);
         (*unsupported_calls, *foreign_files) = Default::default();

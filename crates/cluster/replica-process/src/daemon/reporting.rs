@@ -121,6 +121,7 @@ impl Daemon {
             changing: status.is_changing,
             has_left: status.has_left,
             disk_error: disk.trouble(),
+            obstacle: sandbox::Sandbox::obstacle_to(service.image()).map(|it| it.to_string()),
             lacks_memory: false,
             keeps_ending: false,
             is_empty: service.image().index() == 0 && replica.unsettled_epochs().next().is_none(),

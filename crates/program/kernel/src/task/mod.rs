@@ -28,6 +28,7 @@ pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
 pub(crate) use self::personality::Personality;
+pub use self::segments::LOCAL_SEGMENTS;
 pub(crate) use self::segments::SegmentTables;
 pub(crate) use self::spawn::Spawn;
 pub(crate) use self::usage::{Size, Traffic};

@@ -14,6 +14,8 @@ use crate::compat::v3;
 use crate::memory::SpaceId;
 
 const USERS_PRIVILEGE: u16 = 3;
+/// That of the records of [`SegmentTables::local`].
+pub const LOCAL_SEGMENTS: state::Kind = state::Kind(95);
 
 state::saved! {
     #[derive(Default)]

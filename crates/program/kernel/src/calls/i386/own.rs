@@ -112,15 +112,12 @@ fn modify_ldt(cx: &mut Call, action: i32, at: UserPtr<SegmentDescriptor>, size: 
     if cx.kernel.sysctl(Sysctl::LocalSegments) == 0 {
         return fail(cx.refuse_call("modify_ldt without --sysctl kernel.modify_ldt=1".into()));
     }
-    if !cx.host.has_local_tables() {
-        let cause = "modify_ldt on a node that lacks it, or must restart with --allow-modify-ldt";
-        return fail(cx.refuse_call(cause.into()));
-    }
     if !WRITES.contains(&action) {
         return fail(cx.refuse_call("modify_ldt to read".into()));
     }
     require(size == size_of::<SegmentDescriptor>(), Errno::EINVAL)?;
     let descriptor = cx.read(at)?;
+    // A host that lacks the call fails the sandbox. An error would end a program for which it worked before a failover.
     cx.set_local_segment(descriptor)?;
     Ok(0)
 }

@@ -125,7 +125,7 @@ impl FileOps for ProcFile {
             let text = String::from_utf8_lossy(&text);
             // A line's end may come in a write of its own.
             if !text.trim().is_empty() {
-                cx.kernel.set_sysctl(&sysctl_at(ITEMS[item].0), text.trim_end_matches('\0'))?;
+                cx.write_sysctl(&sysctl_at(ITEMS[item].0), text.trim_end_matches('\0'))?;
             }
             return Ok(buffer.done());
         }
