@@ -10,8 +10,13 @@ use serde_json::Value;
 
 /// The executable whose tests each get a process, and cores, of their own.
 const CLUSTER: &str = "understudy/cluster";
-/// Its modules that run the release build, or an earlier release.
-const OF_OTHER_BUILDS: [&str; 3] = ["shipped::", "operating::releases::", "old_bytes::mixed_releases::"];
+/// Its tests that run the release build, or an earlier release.
+const OF_OTHER_BUILDS: [&str; 4] = [
+    "shipped::",
+    "operating::releases::",
+    "old_bytes::mixed_releases::",
+    "operating::secrets::the_specs_of_0_3_",
+];
 const EXECUTABLE: Needs = Needs { disk: Disk::Shared, ..Needs::CLUSTER };
 /// For a job that has not been timed. It is long, so that such a job isn't left for the end.
 const UNKNOWN_SECONDS: f64 = 30.0;

@@ -34,7 +34,10 @@ impl Release {
         };
         let target = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap();
         let program = target.join(format!("releases/{commit}/understudy"));
-        assert!(program.exists(), "build it first: scripts/build-releases");
+        assert!(
+            program.exists(),
+            "run scripts/build-releases, and name this test in the runner's OF_OTHER_BUILDS"
+        );
         program
     }
 }
