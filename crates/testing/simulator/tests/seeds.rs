@@ -66,6 +66,11 @@ fn no_aborted_request_follows_a_newer_one_and_no_fault_of_a_node_loses_a_last_re
 }
 
 #[test]
+fn a_frozen_gateways_aborted_request_is_still_in_doubt_when_a_later_primary_has_it_replayed() {
+    passes(5_001_638, Options { mix: Mix::OldBytes, ..Options::default() });
+}
+
+#[test]
 fn each_step_of_a_stop_an_update_and_a_removal_is_taken_once_wherever_a_failover_comes() {
     let runs = passing(0..100, Options { mix: Mix::Lives, ..Options::default() });
     let stages = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.failed_stages));

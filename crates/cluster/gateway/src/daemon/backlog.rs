@@ -83,11 +83,14 @@ impl Standstills {
         }
     }
 
-    /// How much later than its date a packet may have come. A queue was last found empty a little before a standstill.
+    /// How much later than its date a packet may have come. A queue was last found empty a little before a standstill,
+    /// and the bytes before a reset are dated one look after that, in whole milliseconds.
     fn doubt(&self, date: Moment) -> Duration {
         let mut later = self.spans.iter().rev().take_while(|(_, ended)| date < *ended);
         later
-            .find(|(began, _)| (began.earlier_by(LOOK_EVERY)..*began + LOOK_EVERY).contains(&date))
+            .find(|(began, _)| {
+                (began.earlier_by(LOOK_EVERY)..*began + Journey::PROMPT_WITHIN).contains(&date)
+            })
             .map_or(Duration::ZERO, |(_, ended)| *ended - date)
     }
 }
@@ -119,6 +122,13 @@ mod tests {
         }
         let doubts = [50, 130, 150, 750, 800, 900, 3000].map(|date| standstills.doubt(at(date)).as_millis());
         assert_eq!(doubts, [0, 620, 600, 0, 0, 2100, 0]);
+    }
+
+    #[test]
+    fn the_bytes_before_a_reset_stay_in_doubt_though_they_are_dated_a_look_later() {
+        let mut standstills = Standstills::new(at(100));
+        standstills.note_running(at(700));
+        assert_eq!([150, 151].map(|date| standstills.doubt(at(date)).as_millis()), [550, 549]);
     }
 
     #[test]
