@@ -198,6 +198,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Independent checks of lost racks, clients and upgrades](checks-of-racks-and-upgrades.md). What held, and the leads.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 - [Clients that give up, slow machines and uneven links](impatient-clients.md). What an answer must be once requests are given up.
+- [The simulator runs the real TCP, queue, primary and reconcile](simulator-on-real-parts.md).
 
 ## Bugs, each with its cause and its test
 
