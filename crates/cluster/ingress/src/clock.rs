@@ -90,9 +90,9 @@ impl PeerClock {
         at - self.least[0].max(self.least[1])
     }
 
-    /// The most that it can have read when ours read `ours`.
+    /// The most that it can have read when ours read `ours`. It may have run fast since its last message.
     pub fn at_most(&self, ours: Nanos) -> Nanos {
-        ours + self.most
+        ours + self.most + (ours - self.heard).max(0) / DRIFT
     }
 
     /// The greatest age that its recent messages may have had when they came, if anything bounds that.

@@ -137,6 +137,24 @@ fn a_new_primary_knows_the_horizon_even_if_the_gateway_of_that_input_has_restart
     assert_eq!(replay_one_older_and_one_newer(after_a_failover(|it| it.sessions[0] = 9)), "Xa");
 }
 
+/// A service's clients often use only one gateway.
+#[test]
+fn the_horizon_is_not_understated_by_a_long_silent_gateway_whose_clock_runs_a_little_fast() {
+    let mut bench = Bench::new();
+    bench.wait(36_000_000);
+    bench.leads[1] += 1800 * MS;
+    bench.hear(0, Some(bench.now));
+    bench.send(0, (1, 'n'));
+    bench.cut(&[]);
+    bench.pass(1000, true);
+    bench.fail_over(1000);
+    bench.input.clear();
+    bench.bring(0, (2, 'x'), repeat(1200));
+    bench.bring(0, (3, 'a'), repeat(800));
+    bench.finish_replay();
+    assert_eq!(bench.take(), "Xa");
+}
+
 #[test]
 fn the_horizon_outlasts_a_primary_that_has_had_no_input() {
     let mut bench = after_a_failover(|_| {});
