@@ -19,11 +19,13 @@ struct KeptBack {
     end: TcpSeqNumber,
     until: Nanos,
     is_probed: bool,
+    /// The first probe since its client last sent anything. One that has vanished must not delay others for long.
+    unanswered_since: Option<Nanos>,
 }
 
 pub(crate) struct Probes {
     flows: BTreeMap<Flow, KeptBack>,
-    /// How many of those are probed, and when the last is forgotten.
+    /// How many of those are probed, and until when the last answer is awaited.
     out: usize,
     until: Nanos,
 }
@@ -48,8 +50,11 @@ impl Probes {
     /// A segment goes to TCP.
     pub fn note_input(&mut self, now: Nanos, headers: &Headers, journey: &Journey) {
         let (Some(segment), flow) = (headers.tcp, headers.inbound_flow()) else { return };
+        if let Some(kept) = self.flows.get_mut(&flow).filter(|_| !journey.is_repeat) {
+            kept.unanswered_since = None;
+        }
         if journey.is_stale && segment.has_data() && self.flows.len() < MAX_FLOWS {
-            let new = KeptBack { end: segment.end, until: now, is_probed: false };
+            let new = KeptBack { end: segment.end, until: now, is_probed: false, unanswered_since: None };
             let kept = self.flows.entry(flow).or_insert(new);
             kept.until = now + FORGOTTEN_AFTER;
             if kept.end.0.wrapping_sub(segment.end.0) < 0 {
@@ -71,8 +76,9 @@ impl Probes {
             let flow = headers.outbound_flow();
             let Some((segment, kept)) = headers.tcp.zip(self.flows.get_mut(&flow)) else { continue };
             if !segment.reset && segment.ack.is_some_and(|ack| ack.0.wrapping_sub(kept.end.0) < 0) {
-                self.until = now + FORGOTTEN_AFTER;
-                (kept.until, kept.is_probed) = (self.until, true);
+                let awaited_until = *kept.unanswered_since.get_or_insert(now) + FORGOTTEN_AFTER;
+                self.until = self.until.max(awaited_until);
+                (kept.until, kept.is_probed) = (now + FORGOTTEN_AFTER, now < awaited_until);
             } else {
                 self.flows.remove(&flow);
             }

@@ -97,6 +97,29 @@ fn a_client_that_never_answers_delays_others_only_by_the_gateways_lag_and_only_f
     assert_eq!(bench.take(), "z");
 }
 
+/// Its gateway goes on repeating its request, and TCP its probe.
+#[test]
+fn a_client_that_has_vanished_delays_others_for_3_s_and_again_only_once_it_has_spoken() {
+    let mut bench = with_stale_request(false);
+    let is_delaying = |bench: &mut Bench, waited| {
+        bench.bring(1, (2, 'x'), repeat(waited));
+        bench.cut(&[answer(2, false)]);
+        bench.wait(350);
+        bench.send(0, (3, 'y'));
+        let is_delayed = !bench.take().contains('y');
+        bench.wait(300);
+        bench.take();
+        is_delayed
+    };
+    let delays = Vec::from_iter((0..9).map(|round| is_delaying(&mut bench, 300 + 650 * round)));
+    assert_eq!(delays, [true, true, true, true, true, false, false, false, false]);
+
+    bench.send(0, (3, 'z'));
+    bench.send(1, (2, ACK));
+    assert!(bench.last().is_overtaken);
+    assert!(is_delaying(&mut bench, 7000));
+}
+
 #[test]
 fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
     let mut bench = with_stale_request(true);
