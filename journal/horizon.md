@@ -43,6 +43,21 @@ The translation of protocol 6 adds 130 lines, and the gateway and TCP have lost 
 - **"A packet goes no later than any that follows it in its connection"** let a repeat of old bytes pull a newer request to the front of a replay. That overtook other clients' last requests, in 5% of the simulator's failovers. Requests now go by their own dates.
 - **One allowance for drift.** With the fault model's 2%, a hold of 3 s would drop last requests though the clocks are perfect. With 0.1%, a packet's greatest age could be understated. So the order allows 0.1%, and the age 2%.
 
+## Found later
+
+By an independent check of the order of input, by a model. Clients that gave up were bound to one, two or three gateways, before Redis and servers with `select` or threads.
+
+- **A silent gateway's clock moved the saved horizon back.** The horizon is saved as the most that each gateway's clock can have read, and a new primary takes the least of those. But that bound widened only at a message, and a service's second gateway is often silent.
+  With its clock 50 ppm fast for ten hours, the horizon was 1.8 s early, and an aborted request passed after a failover. Found by reading, and shown only in the queue's tests. The bound now widens during the silence too.
+- **A frozen gateway's backlog had no steps if it came during a replay.** A server with `select` took about 110 of 630 aborted requests behind newer ones, one of them confirmed. There were two causes, and mending the first alone changed nothing.
+  All of such a backlog has one date, so nothing seemed 30 ms newer: the newer side now counts by its latest date. And the gateway dates an aborted request one look later than its queue, which was just outside the range in which it sought a standstill, so those copies had no doubt.
+  With both mended, none of 505 was out of order. The price is that a frozen gateway's last requests are always in doubt: if its first copies go to a primary that has died, only one of them goes in. Release 0.3 lost none of 120 there, and we lose 89.
+  Saving them needs the gateway's order of arrival, for which no message has room.
+- **In a replay, a request in doubt went first,** and so made stale the last requests of a gateway that was well. It now goes after those whose clients can't be asked, as it did in 0.3.
+- **A client that had vanished delayed all others by 0.1 s for 8.4 s,** since its gateway's repeats and TCP's probes each renewed the wait. It now ends 3 s after the first probe that the client has not followed with anything.
+- **Not mended:** a gateway with a round trip of 60 ms loses 5 or 6 of 60 last requests in a handover, and 16 to 27 in a failover. With 0.3 it was 0, and 3 to 14. At 30 ms none is lost.
+  Sorting a replay by the middle of each date's bounds would move that limit from 50 ms to about 90. It was not tried.
+
 ## Cost
 
 Gateway 1 gets a queue, and clients are bound to their gateways. One run, of a debug build on a host that was overloaded. The figures are waits, in seconds.

@@ -343,29 +343,43 @@ impl<C> Ingress<C> {
         self.holds.forget_before(now);
         (self.restored_from, self.behind_replay) = (None, 0);
         self.steps.restart();
-        let date = |entry: &Entry<C>| match &entry.input {
+        // The earliest and the latest that it can have come, which differ if its gateway has stood still.
+        let dates = |entry: &Entry<C>| match &entry.input {
             Input::Packet(.., journey) => {
-                self.horizon.date(journey).unwrap_or(entry.arrived - nanos(journey.elapsed))
+                let came = self.horizon.date(journey).unwrap_or(entry.arrived - nanos(journey.elapsed));
+                (came, came + nanos(journey.doubt))
             }
-            Input::Command(_) => entry.arrived,
+            Input::Command(_) => (entry.arrived, entry.arrived),
         };
+        let segments = || self.queue.iter().filter_map(|it| Some((it, it.headers()?, it.headers()?.tcp?)));
+        let ends = segments().filter(|(.., segment)| segment.reset || segment.fin);
+        let hung_up = BTreeSet::from_iter(ends.map(|(_, headers, _)| headers.inbound_flow()));
+        let is_abandoned = |it: &Headers| it.tcp.is_some() && hung_up.contains(&it.inbound_flow());
+        // A request in doubt makes stale all that may be older. So it goes after those whose clients can't be asked.
+        let last_requests = segments().filter(|(_, it, _)| is_request(it) && is_abandoned(it));
+        let sure_dates = last_requests.map(|it| dates(it.0)).filter(|(came, latest)| came == latest);
+        let after_last_requests = sure_dates.map(|(came, _)| came + 1).max().unwrap_or(LONG_AGO);
+
         // TCP puts a connection's bytes in order. An ACK goes ahead of those that follow it, and a reset only ahead of a SYN.
-        let (mut later, mut hung_up) = (BTreeMap::new(), BTreeSet::new());
+        let mut later = BTreeMap::new();
         for entry in self.queue.iter_mut().rev() {
             (entry.is_replayed, entry.ends_step) = (true, false);
+            let (came, latest) = dates(entry);
             let Some(headers) = entry.headers().copied() else {
-                entry.turn = date(entry);
+                entry.turn = latest;
                 continue;
             };
+            let is_repeat = matches!(entry.input, Input::Packet(.., Journey { is_repeat: true, .. }));
             let (any, syn) = later.entry(headers.inbound_flow()).or_insert((-LONG_AGO, -LONG_AGO));
             entry.turn = match headers.tcp {
                 Some(segment) if segment.reset => *syn,
-                _ if headers.matters() => date(entry),
-                _ => *any,
+                _ if !headers.matters() => *any,
+                // First copies must keep their gateway's order, which is all that vouches for them.
+                _ if is_repeat && !is_abandoned(&headers) => latest,
+                _ => after_last_requests.clamp(came, latest),
             };
             *any = entry.turn.min(*any);
             *syn = if headers.tcp.is_some_and(|it| it.opens()) { entry.turn } else { *syn };
-            hung_up.extend(headers.tcp.is_some_and(|it| it.reset || it.fin).then(|| headers.inbound_flow()));
         }
         self.queue.make_contiguous().sort_by_key(|it| it.turn);
 
@@ -374,14 +388,14 @@ impl<C> Ingress<C> {
         for index in 0..self.queue.len() {
             let entry = &mut self.queue[index];
             entry.turn = LONG_AGO;
-            let (came, headers) = (date(entry), entry.headers().copied());
+            let ((came, latest), headers) = (dates(entry), entry.headers().copied());
             if headers.is_some_and(|it| !is_request(&it)) {
                 continue;
             }
-            if abandoned.take_if(|oldest| *oldest + APART <= came).is_some() {
+            if abandoned.take_if(|oldest| *oldest + APART <= latest).is_some() {
                 self.steps.plan(now, Some(&mut self.queue[index - 1].ends_step));
             }
-            if headers.is_some_and(|it| it.tcp.is_some() && hung_up.contains(&it.inbound_flow())) {
+            if headers.is_some_and(|it| is_abandoned(&it)) {
                 abandoned = Some(abandoned.map_or(came, |oldest| oldest.min(came)));
             }
         }

@@ -32,6 +32,43 @@ fn a_repeat_pulls_neither_its_connections_newer_request_nor_its_reset_ahead_of_o
     assert_eq!(bench.take(), "abc!");
 }
 
+/// The other request's client is still there, and can be asked.
+#[test]
+fn a_request_before_a_reset_goes_in_whichever_gateway_was_frozen() {
+    let in_doubt = |millis| Journey { doubt: 800 * MS, ..repeat(millis) };
+    for (own, other) in
+        [(in_doubt(1000), repeat(700)), (repeat(700), in_doubt(1000)), (in_doubt(990), in_doubt(1000))]
+    {
+        let mut bench = after_a_hold();
+        bench.bring(0, (1, 'x'), other);
+        ['a', RESET].into_iter().for_each(|name| bench.bring(1, (2, name), own));
+        bench.finish_replay();
+        bench.wait(1);
+        assert_eq!(bench.take().replace(RESET, ""), "aX");
+    }
+}
+
+#[test]
+fn what_was_reset_in_a_frozen_gateway_does_not_cost_another_gateway_its_last_requests() {
+    let mut bench = after_a_hold();
+    let in_doubt = Journey { doubt: 800 * MS, ..repeat(1000) };
+    for (port, name, journey) in [(1, 'x', in_doubt), (2, 'a', repeat(700)), (4, 'b', repeat(500))] {
+        [name, RESET].into_iter().for_each(|name| bench.bring(usize::from(port % 2), (port, name), journey));
+    }
+    bench.finish_replay();
+    bench.wait(1);
+    assert_eq!(bench.take().replace(RESET, ""), "abX");
+}
+
+/// The older one's reset may be on its way through another gateway.
+#[test]
+fn a_frozen_gateways_first_copies_keep_their_order_in_a_replay() {
+    let mut bench = after_a_hold();
+    [(1, 'a'), (2, 'b'), (2, RESET)].into_iter().for_each(|packet| bench.bring(0, packet, frozen(900)));
+    bench.finish_replay();
+    assert_eq!(bench.take(), "ab!");
+}
+
 #[test]
 fn a_primary_that_was_cut_off_lets_nothing_ahead_of_the_replay_though_it_still_holds() {
     let mut bench = Bench::new();

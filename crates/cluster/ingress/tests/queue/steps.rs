@@ -81,6 +81,17 @@ fn in_a_frozen_gateways_backlog_what_follows_a_reset_waits_for_the_program() {
 }
 
 #[test]
+fn a_frozen_gateways_backlog_goes_in_steps_though_it_comes_while_a_replay_is_awaited() {
+    let mut bench = Bench::new();
+    bench.pass(1200, true);
+    for packet in [(1, 'a'), (1, RESET), (2, 'b')] {
+        bench.bring(0, packet, frozen(1200));
+    }
+    bench.finish_replay();
+    assert_eq!([Serving, Asleep].map(|it| after(&mut bench, 0, it)), ["a", "b!"]);
+}
+
+#[test]
 fn backlogs_leave_room_for_a_cut() {
     let (mut bench, backlog) = (Bench::new(), [(1, 'a', 900), (1, RESET, 700), (2, 'b', 0)]);
     assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
