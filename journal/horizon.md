@@ -50,7 +50,7 @@ By an independent check of the order of input, by a model. Clients that gave up 
 - **A silent gateway's clock moved the saved horizon back.** The horizon is saved as the most that each gateway's clock can have read, and a new primary takes the least of those. But that bound widened only at a message, and a service's second gateway is often silent.
   With its clock 50 ppm fast for ten hours, the horizon was 1.8 s early, and an aborted request passed after a failover. Found by reading, and shown only in the queue's tests. The bound now widens during the silence too.
 - **A frozen gateway's backlog had no steps if it came during a replay.** A server with `select` took about 110 of 630 aborted requests behind newer ones, one of them confirmed. There were two causes, and mending the first alone changed nothing.
-  All of such a backlog has one date, so nothing seemed 30 ms newer: the newer side now counts by its latest date. And the gateway dates an aborted request one look later than its queue, which was just outside the range in which it sought a standstill, so those copies had no doubt.
+  All of such a backlog has one date, so nothing seemed 30 ms newer: the newer side now counts by its latest date. And the gateway dates an aborted request one look later than its queue, which was just outside the range in which it sought a standstill, so those copies had no doubt. The simulator found that too.
   With both mended, none of 505 was out of order. The price is that a frozen gateway's last requests are always in doubt: if its first copies go to a primary that has died, only one of them goes in. Release 0.3 lost none of 120 there, and we lose 89.
   Saving them needs the gateway's order of arrival, for which no message has room.
 - **In a replay, a request in doubt went first,** and so made stale the last requests of a gateway that was well. It now goes after those whose clients can't be asked, as it did in 0.3.

@@ -137,6 +137,11 @@ fn a_new_primary_knows_the_horizon_even_if_the_gateway_of_that_input_has_restart
     assert_eq!(replay_one_older_and_one_newer(after_a_failover(|it| it.sessions[0] = 9)), "Xa");
 }
 
+#[test]
+fn a_gateway_that_the_last_primary_never_heard_is_judged_by_anothers_clock() {
+    assert_eq!(replay_one_older_and_one_newer(after_a_failover(|it| it.sessions[1] = 9)), "Xa");
+}
+
 /// A service's clients often use only one gateway.
 #[test]
 fn the_horizon_is_not_understated_by_a_long_silent_gateway_whose_clock_runs_a_little_fast() {
