@@ -20,3 +20,15 @@ Nothing shows from outside that a program is through with a request, except that
 
 A step for every request would cover the third, and slow every failover of a busy service. It was not tried.
 - **As on Linux.** What is left happens there too (`old_bytes::as_on_linux`). The steps are now part of [the one queue](horizon.md).
+
+## On starved cores
+
+An independent check of the order of input, by a model, saw 42 aborted writes follow newer ones in a threaded Python server, with three clusters on four cores. It was traced with a gateway frozen for 2.8 s around a crash, three clusters on two cores, and a load average of about 200.
+
+| Server | Aborted | Followed a write from over 0.1 s later |
+|---|---|---|
+| Redis | 547 | 0 |
+| Python, a thread for each connection, five runs | 779, 833, 428, 729, 972 | 115, 102, 51, 91, 157 |
+
+In the last three runs the server noted each late write. Of 303, 113 were on a connection that it accepted only after it had carried out the newer write, and in 4 it called `recv` only then. The other 186 had a thread waiting in `recv`, and 106 of those were done within 0.1 s of the newer write.
+So both requests were with the program together, and its threads ran in an order of their own once the steps' 0.5 s was used up. That is inferred from these times and from Redis; the order in which the sockets got the bytes was not recorded.
