@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use std::{fs, io, thread};
 
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -231,7 +232,11 @@ fn tls_configs(
     chain: &[CertificateDer<'static>],
     key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
+    // A server takes P-384 whenever it is offered, which is slow, and adds nothing to P-256 certificates and AES-128.
+    // Servers still accept it, or release 0.3 and other clients would need one more round trip.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    let offered = Arc::new(CryptoProvider { kx_groups, ..CryptoProvider::clone(&provider) });
+    let mut client = ClientConfig::builder_with_provider(offered)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(chain.to_vec(), key.clone_key())?;

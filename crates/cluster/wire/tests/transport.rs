@@ -215,6 +215,19 @@ fn verdict_on(plaintext: &[u8]) -> Error {
     server.join().unwrap()
 }
 
+#[test]
+fn a_handshake_agrees_on_x25519_at_the_first_try() {
+    let authority = Authority::generate().unwrap();
+    let (address, _server) = echo_server(&authority);
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(&Route::Daemon.encode()).unwrap();
+    let config = issue(&authority, Role::Node, "n2").client_config();
+    let mut tls = rustls::ClientConnection::new(config, node("n1").server_name()).unwrap();
+    tls.complete_io(&mut socket).unwrap();
+    assert_eq!(tls.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+    assert_eq!(tls.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
+
 fn hello(version: u32) -> Vec<u8> {
     [&20u32.to_le_bytes()[..], &version.to_le_bytes(), &Route::Daemon.encode()].concat()
 }
