@@ -5,7 +5,7 @@
 build:
 	@scripts/install-packages scripts/packages-to-build.txt
 	cargo build --release --locked --workspace
-	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_MEMORY_PLANS -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy target/release/understudy-replica || { echo "test hooks are in the release build"; exit 1; }
+	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_STOP_AT -e UNDERSTUDY_MEMORY_PLANS -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy target/release/understudy-replica || { echo "test hooks are in the release build"; exit 1; }
 
 .PHONY: quick profile
 

@@ -51,6 +51,11 @@ pub enum Event {
         term: Term,
         index: u64,
     },
+    /// This entry is in the log here, and is the first to need the base files of these names.
+    NeedsBaseFiles {
+        index: u64,
+        names: Vec<String>,
+    },
     /// Everything up to this entry is on disk.
     Saved {
         term: Term,

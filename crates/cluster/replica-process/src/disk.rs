@@ -129,11 +129,15 @@ impl Disk {
         ))
     }
 
-    pub fn append(&mut self, entry: Entry) -> Result<()> {
+    pub fn append(&mut self, entry: Entry, trace: &mut Trace) -> Result<()> {
         self.store.forgo_blobs(self.base_files.drop_entries(entry.index));
         if let Some(epoch) = entry.epoch() {
             let blobs = image::blobs_needed(&epoch)?;
             self.base_files.note_entry(entry.index, &blobs);
+            if !blobs.is_empty() {
+                let names = || blobs.iter().map(ToString::to_string).collect();
+                trace.write(|| Event::NeedsBaseFiles { index: entry.index, names: names() })?;
+            }
             self.store.need_blobs(blobs);
         }
         self.written = Position { term: entry.term, index: entry.index };

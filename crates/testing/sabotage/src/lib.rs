@@ -1,9 +1,11 @@
-//! Deliberate bugs, which prove that the checks can fail.
+//! Deliberate bugs, which prove that the checks can fail, and [`stops`] at named points.
 //!
 //! Only test builds have the feature `sabotage`. There the variable `UNDERSTUDY_SABOTAGE` names a [`Bug`].
 //! In any other build [`is`] is constantly false, so the compiler drops every hook; `make build` checks that.
 
 #![forbid(unsafe_code)]
+
+pub mod stops;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "sabotage", derive(clap::ValueEnum))]

@@ -1,16 +1,20 @@
 //! Base files go bad on a running node, as on a real disk: nothing tells of it but their bytes.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fmt::Debug;
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Layout, Machine, Oddity, Target};
+use node::trace::Event;
 use rand::RngCore;
 use rustix::process::{Signal, kill_process};
 
+use crate::census::read_trace;
 use crate::files::Log;
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine, seeded_random};
 
@@ -27,11 +31,7 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        Self::with("")
-    }
-
-    fn with(options: &str) -> Self {
-        Self::on(Layout { nodes: 3, ..Layout::default() }, options)
+        Self::on(Layout { nodes: 3, ..Layout::default() }, "")
     }
 
     fn on(layout: Layout, options: &str) -> Self {
@@ -100,6 +100,7 @@ impl Scene {
         let names =
             || BTreeSet::from_iter(fs::read_dir(&folders[1]).unwrap().map(|it| it.unwrap().file_name()));
         let Self { log, cluster, first_read: (request, answer), .. } = self;
+        let trace = cluster.lab.traces().join(format!("log-{primary}.jsonl"));
         // On a full disk its log gets no further than this answer, for now.
         cluster.lab.set_disk_fault(primary, fault).unwrap();
         assert_eq!(log.ask("append_plain 0"), "True");
@@ -108,8 +109,12 @@ impl Scene {
         std::thread::scope(|scope| {
             scope.spawn(|| assert_eq!(log.ask(request), *answer));
             let new = await_value(|| &names() - &before, |new| !new.is_empty());
-            // If the program has not read it by then, no epoch names it, and less is tested.
-            std::thread::sleep(Duration::from_millis(500));
+            let index = new.iter().map(|name| await_entry_that_needs(&trace, name)).max().unwrap();
+            if fault.is_none() {
+                await_event(&trace, |event| {
+                    matches!(event, Event::Saved { index: saved, .. } if saved >= index).then_some(())
+                });
+            }
             for (folder, name) in folders.iter().flat_map(|folder| new.iter().map(move |name| (folder, name)))
             {
                 fs::remove_file(folder.join(name)).unwrap();
@@ -143,6 +148,25 @@ impl Scene {
             "{command} {at}"
         );
     }
+}
+
+/// Three nodes, on which a primary can be stranded.
+fn traced() -> Layout {
+    Layout { nodes: 3, traced: true, ..Layout::default() }
+}
+
+fn await_event<T: Debug>(trace: &Path, pick: impl Fn(Event) -> Option<T>) -> T {
+    await_value(|| read_trace(trace).into_iter().find_map(|line| pick(line.event)), Option::is_some).unwrap()
+}
+
+/// Returns its index.
+fn await_entry_that_needs(trace: &Path, file: &OsStr) -> u64 {
+    await_event(trace, |event| match event {
+        Event::NeedsBaseFiles { index, names } if names.iter().any(|name| file == name.as_str()) => {
+            Some(index)
+        }
+        _ => None,
+    })
 }
 
 #[test]
@@ -201,7 +225,7 @@ fn a_base_file_that_is_damaged_on_two_disks_in_a_power_cut_costs_neither_its_sto
 
 #[test]
 fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_replicas() {
-    Scene::new().strand_primary(|cluster, [_, one, other]| {
+    Scene::on(traced(), "").strand_primary(|cluster, [_, one, other]| {
         cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         cluster.await_state("log", State::Degraded);
@@ -210,7 +234,7 @@ fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_repl
 
 #[test]
 fn a_base_file_that_is_lost_after_the_primary_has_saved_its_epoch_does_not_hold_two_replicas() {
-    Scene::new().strand_primary_whose_disk_is(None, |cluster, [_, one, other]| {
+    Scene::on(traced(), "").strand_primary_whose_disk_is(None, |cluster, [_, one, other]| {
         cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         cluster.await_state("log", State::Degraded);
@@ -280,7 +304,7 @@ fn verdict_in_memory_mode(mut scene: Scene, meanwhile: impl FnOnce()) -> Result<
 
 #[test]
 fn a_lost_base_file_does_not_hold_two_replicas_in_memory_mode() {
-    assert_eq!(verdict_in_memory_mode(Scene::with("--durability memory"), || {}), Ok(()));
+    assert_eq!(verdict_in_memory_mode(Scene::on(traced(), "--durability memory"), || {}), Ok(()));
 }
 
 #[test]
@@ -291,7 +315,7 @@ fn a_base_file_that_the_machine_has_lost_too_does_not_hold_two_replicas_in_memor
     fs::write(&stand_in, "as it was").unwrap();
     let oddity = || Oddity { replaced_files: vec![(stand_in.clone(), FILE.into())], ..Oddity::default() };
     let oddities = (1..=3).map(|number| (Machine::Node(number), oddity())).collect();
-    let scene = Scene::on(Layout { nodes: 3, oddities, ..Layout::default() }, "--durability memory");
+    let scene = Scene::on(Layout { oddities, ..traced() }, "--durability memory");
     let scene = Scene { first_read: (format!("read_byte {FILE} 0"), "97"), ..scene };
     let verdict = verdict_in_memory_mode(scene, || fs::write(&stand_in, "after an upgrade").unwrap());
     assert_eq!(verdict, Ok(()));
@@ -300,7 +324,7 @@ fn a_base_file_that_the_machine_has_lost_too_does_not_hold_two_replicas_in_memor
 /// After two elections, a replica has to vote and answer before it is sent what replaces its entries.
 #[test]
 fn a_replica_whose_log_waits_for_a_base_file_that_no_node_has_comes_back() {
-    let mut scene = Scene::new();
+    let mut scene = Scene::on(traced(), "");
     let mut stranded = None;
     scene.strand_primary(|cluster, [primary, one, other]| {
         cluster.lab.fault(Action::Isolate, &[primary.into()]).unwrap();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use lab::dev::Lab;
@@ -42,12 +43,18 @@ pub fn epochs_by_copies(lab: &Lab, period: Range<u64>) -> BTreeMap<usize, usize>
     counts
 }
 
+/// The whole lines of a trace that may still grow.
+pub fn read_trace(path: &Path) -> Vec<Line> {
+    let text = fs::read_to_string(path).unwrap();
+    let lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
 fn read_traces(lab: &Lab) -> BTreeMap<ServiceName, Service> {
     let mut services = BTreeMap::<ServiceName, Service>::new();
     for file in fs::read_dir(lab.traces()).unwrap() {
-        let (text, mut name) = (fs::read_to_string(file.unwrap().path()).unwrap(), None);
-        for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
-            let Line { micros, event } = serde_json::from_str(line).unwrap();
+        let mut name = None;
+        for Line { micros, event } in read_trace(&file.unwrap().path()) {
             if let Event::Started { service, .. } = event {
                 services.entry(*name.insert(service)).or_default().holders.push(Holder::default());
             }

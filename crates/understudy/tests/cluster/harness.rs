@@ -8,7 +8,7 @@
 use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -23,8 +23,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use routing::Reach;
 use runner::{LONGEST_WAIT, Needs};
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use sabotage::Bug;
+use sabotage::stops::{self, Point};
 use wire::NodeId;
 
 pub use crate::turns::Turn;
@@ -316,6 +317,20 @@ pub fn reference_load() -> Plan {
 #[track_caller]
 pub fn await_flow(load: &Load, seconds: u64) {
     load.wait_for_answers(seconds * u64::from(Plan::default().rate)).unwrap();
+}
+
+/// Starts `command`, and calls `strike` while that stands still at `point`.
+#[track_caller]
+pub fn strike_at(point: Point, mut command: Command, strike: impl FnOnce()) -> Child {
+    let child = command.env(stops::VARIABLE, format!("{point:?}")).spawn().unwrap();
+    let pid = Pid::from_child(&child);
+    let options =
+        WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let look = || waitid(WaitId::Pid(pid), options).unwrap().map(|status| status.stopped());
+    assert_eq!(await_value(look, Option::is_some), Some(true), "it has ended before {point:?}");
+    strike();
+    kill_process(pid, Signal::CONT).unwrap();
+    child
 }
 
 pub fn machine(node: NodeId) -> Machine {

@@ -12,10 +12,11 @@ use control::health::State;
 use control::kept_file::JsonFile;
 use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
+use sabotage::stops::Point;
 use wire::ServiceId;
 use wire::witness::Record;
 
-use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine, strike_at};
 use crate::power::three_nodes;
 
 /// One connection to the service `kv`, which counts.
@@ -283,23 +284,18 @@ fn a_copy_that_the_service_went_on_without_is_not_exported() {
     assert!(!said.contains(&format!("from {forked}")), "{said}");
 }
 
-/// An idle service's backup learns of a commit a second late. By then no gateway is left to record a later one.
+/// After the export's first commit, no gateway is left to record a later one.
 #[test]
 fn an_export_that_has_no_witness_says_so() {
     let cluster = three_nodes();
-    let (_counter, [primary, _, dead]) = Counter::start(&cluster);
+    let (_counter, [.., dead]) = Counter::start(&cluster);
     strike(&cluster, Action::Kill, [dead]);
     await_value(|| cluster.lab.nodes().unwrap(), |nodes| nodes.iter().any(|it| it.state != NodeState::Up));
-    let fleet = cluster.fleet();
-    let (service, node) = (fleet.services.values().next().unwrap(), primary.to_string().parse().unwrap());
-    let last = || cluster.as_operator(async |it| it.surviving(&fleet, service, node).await).unwrap().index;
-    let before = last();
     let mut export = cluster.command("export kv kv.export");
-    let export = export.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    await_value(last, |last| *last > before);
-    thread::sleep(Duration::from_millis(200));
-    cluster.lab.fault(Action::Pause, &[Target::Gateways]).unwrap();
+    export.stdout(Stdio::null()).stderr(Stdio::piped());
+    let export = strike_at(Point::InstantChosen, export, || {
+        cluster.lab.fault(Action::Pause, &[Target::Gateways]).unwrap();
+    });
     let said = String::from_utf8(export.wait_with_output().unwrap().stderr).unwrap();
-    let was_in_time = said.is_empty() && last() > before + 1;
-    assert!(said.contains("changes that no client was told of") || was_in_time, "{said}");
+    assert!(said.contains("changes that no client was told of"), "{said}");
 }

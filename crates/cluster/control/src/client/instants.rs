@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use axum::body::Body;
 use axum::http::Method;
+use sabotage::stops::{self, Point};
 use tokio::time::{Instant, sleep};
 use wire::witness::Position;
 use wire::{NodeId, ServiceName};
@@ -52,6 +53,7 @@ impl Cluster {
             };
             match self.commit(fleet, service, primary).await {
                 Ok(before) => {
+                    stops::pass(Point::InstantChosen);
                     let opened = self.open_copy(fleet, service, source, request(Some(before))?).await?;
                     match self.commit(fleet, service, primary).await {
                         Ok(after) if after.term == before.term => return Ok(opened),

@@ -105,7 +105,7 @@ impl Lab {
             }
             Machine::Node(_) | Machine::Etcd(_) => {}
         }
-        if matches!(machine, Machine::Node(_)) && self.layout().instrumented {
+        if matches!(machine, Machine::Node(_)) && (self.layout().instrumented || self.layout().traced) {
             daemon.arg("--commit-traces").arg(self.traces());
         }
         if matches!(machine, Machine::Node(_) | Machine::Control(_)) && self.layout().instrumented {

@@ -50,6 +50,11 @@ pub struct Layout {
     // offloads; that was not measured. Turn it on in a test that reads traces or moves clocks. See
     // journal/campaign.md.
     pub instrumented: bool,
+    /// Whether nodes keep those traces, though nothing else is instrumented.
+    // Lets a test wait for an event inside a replica. Off because each event costs a write. Turn it on in such a test.
+    // See journal/tests-that-hit-a-moment.md.
+    #[serde(default)]
+    pub traced: bool,
     /// The nodes that differ from this machine.
     pub oddities: BTreeMap<Machine, Oddity>,
     /// What each node's rebuilds may use, in bytes a second. By default, two fifths of its link.
@@ -75,6 +80,7 @@ impl Default for Layout {
             node_flags: Vec::new(),
             control_flags: Vec::new(),
             instrumented: false,
+            traced: false,
             oddities: BTreeMap::new(),
             rebuild_rate: None,
             impatient: false,

@@ -215,7 +215,7 @@ impl Lab {
         self.folder(machine).join("log")
     }
 
-    /// Where the nodes of an instrumented cluster keep their [traces](node::trace).
+    /// Where the nodes of an instrumented or traced cluster keep their [traces](node::trace).
     pub fn traces(&self) -> PathBuf {
         self.state_folder().join("traces")
     }

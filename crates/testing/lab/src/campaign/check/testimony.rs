@@ -179,6 +179,7 @@ impl Testimony {
                 session,
             }),
             Event::Released { term, packet } => self.releases.entry(term).or_default().push((micros, packet)),
+            Event::NeedsBaseFiles { .. } => {}
         }
         Ok(())
     }
