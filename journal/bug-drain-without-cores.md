@@ -25,3 +25,30 @@
 - **Open.** Backups still depose primaries for a machine that is nearly as full: 25 failovers in the run with no loops, where no wait passed 0.4 s. With the loops, some stalls of 4 to 6 s began with one. The two runs with waits of over 8 s had 32 and 43 failovers, but another with 32 kept 2.5 s.
 - **Test.** It keeps its load and its bound, and excuses nothing.
 - **Unexplained.** With that fix, `drains::every_node_of_a_full_cluster_*::full_size` failed once after 22 s, on a machine whose load average was probably over 100. Its message was not kept. The next run passed, with a longest wait of 289 ms.
+
+## Where its cores go
+
+In a passing run of the suite it took 6.6 of its 16 cores. It cut 39,982 epochs in 40 s, at 960 requests a second: each service is so lightly loaded that **each request is an epoch of its own**, on three replicas and three disks.
+So it asks for about 7 ms of CPU a request, with its start and its drains. The failing run lost 710 of 2,288 core-seconds and took nearly three times as long as this one.
+
+The smallest sibling (12 services, four cores, a test build) was sampled with `perf`, twice, on a busy machine. The full test was not.
+
+| Threads | First run, 45 core-seconds | Second run, 17 |
+|---|---|---|
+| Replicas' main threads | 36% | 25% |
+| Daemons' and commands' main threads, and their runtimes | 20% | 30% |
+| etcd | 12% | 18% |
+| The test's disks: FUSE and the disk in memory | 7% | 9% |
+| Writers of logs | 4% | 2% |
+| Gateways' forwarding | 3% | 4% |
+| Trials of cores | 3% | none |
+| The programs | 4% | 1% |
+| Across all of those, P-384 | 6% | 9% |
+
+- **Mended: P-384.** Each new replica, command and call to an agent shakes hands. A `rustls` server takes P-384 whenever it is offered, and `ring` is slow at it. Clients now offer only X25519 and P-256, which match the certificates and the cipher.
+  The first draft only put X25519 first in the list. The server's own ranking ignores that order, so it would have added a round trip and saved nothing. Servers still accept P-384, so that release 0.3 needs no second try.
+  Test: `a_handshake_agrees_on_x25519_at_the_first_try`, in `wire`.
+- **Nothing else stood out.** The replicas' profile is flat: apart from P-384, no function has 1% of all samples. The traces and the movable clock don't show. The trials feed the shortage that starts them, but with 3%.
+- **The needless failovers, by reading.** In the lab all machines share the same cores, so none is better. A verdict compares one trial with another that may be 2.5 s older, and a trial is three spins of one thread,
+  so it mostly measures the core on which that thread happened to be. One trial counts for longer than the 400 ms for which a verdict must hold, so that wait filters nothing. This was not confirmed by a run, and is not mended.
+- **So the 4.07 s** is still put down to the withheld cores, and was not seen again. The runner now waits for such a spell to pass before it starts the test. One that begins during the test can still fail it.

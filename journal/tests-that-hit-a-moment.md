@@ -15,3 +15,5 @@
 - **The sleeps that stay** are the length of a fault, the pace of a client, time for what must not happen, or a time of the product's that has to run out.
   Five only wait for quiet: three in `old_bytes`, and two in `gateways`, for a last ACK or epoch. To ask whether that has come would be more traffic.
   `life::restores` sleeps 5 s for a gateway to save its connections. To wait for the file instead would drop that bound.
+- **Found by the repeats.** Twice, on an overloaded machine, a `base_files` test never saw a new file. Both times the founding had started over, so the primary had had two ids, and the test watched whichever folder was listed first.
+  That is the likely cause, by the logs. The tests now name the folder by the service's id.

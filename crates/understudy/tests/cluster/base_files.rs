@@ -13,6 +13,7 @@ use lab::dev::{Action, DiskFault, Layout, Machine, Oddity, Target};
 use node::trace::Event;
 use rand::RngCore;
 use rustix::process::{Signal, kill_process};
+use wire::ServiceId;
 
 use crate::census::read_trace;
 use crate::files::Log;
@@ -23,6 +24,8 @@ const TABLE_BYTES: usize = 3 << 20;
 /// A service with a copied file, `/table`.
 struct Scene {
     log: Log,
+    /// A founding that has started over leaves the files of an earlier id for a while.
+    id: ServiceId,
     table: Vec<u8>,
     /// A request that opens a system file for the first time, and its answer.
     first_read: (String, &'static str),
@@ -39,7 +42,8 @@ impl Scene {
         seeded_random().fill_bytes(&mut table);
         fs::write(cluster.scratch("table"), &table).unwrap();
         let log = Log::start(&cluster, &format!("--copy table:/table {options}"));
-        Self { log, table, first_read: ("read_some_file".into(), "True"), cluster }
+        let id = *cluster.fleet().services.keys().next().unwrap();
+        Self { log, id, table, first_read: ("read_some_file".into(), "True"), cluster }
     }
 
     /// The primary's machine, then the backups'.
@@ -61,7 +65,7 @@ impl Scene {
     /// The table's names on a node: the pool's, and the service's.
     fn links(&self, node: Machine) -> [PathBuf; 2] {
         let (pool, name) = (self.cluster.lab.disk(node).join("blobs"), blake3::hash(&self.table).to_string());
-        let portion = fs::read_dir(pool.join("portions")).unwrap().next().unwrap().unwrap().path();
+        let portion = pool.join("portions").join(self.id.to_string());
         [pool.join("blobs").join(&name), portion.join(&name)]
     }
 
