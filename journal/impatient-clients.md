@@ -28,3 +28,8 @@ The freezing process and `pause` both write `cgroup.freeze`. It holds the cluste
 
 It moved the gateway's device into the clients' namespace, which the gateway had come to take for a fault, so `status` called every service unreachable. The clients now have a veth pair of their own.
 No test ran the script. `fleet_script::*` now takes it through a lost rack, with namespaces for machines.
+
+## What went wrong in the tests
+
+- The campaign's test first had a timeout of 100 ms. It broke `stall` once in 17 runs, at a load average of 120: for 3.4 s no handshake and request fitted into 100 ms. That run is kept, and judges every other promise. A second has the usual 1 s, and judges all.
+- The second failed twice in 15 runs, at a load average of over 200. After a power cut, `status` said to bring a node back "or see `understudy recover`" while that node was starting. The round took that for a hold for good, and ended before the service was back. It now waits until such a hold has lasted 6 s.

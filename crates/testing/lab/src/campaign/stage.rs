@@ -27,6 +27,8 @@ use crate::parallel::at_once;
 const POLL: Duration = Duration::from_millis(250);
 /// How much an old disk misses, at least.
 const AGEING: Duration = Duration::from_secs(1);
+/// `status` mentions `recover` while machines are still starting, too. A hold is for good once it has lasted so long.
+const LASTING_HOLD: Duration = Duration::from_secs(6);
 
 /// Each service's address, and the load on it.
 pub type Loads = BTreeMap<ServiceName, (SocketAddrV4, Load)>;
@@ -40,6 +42,8 @@ pub struct Stage<'a> {
     /// How long a cluster with no fault in it may take to protect every service, or to finish a drain.
     patience: Duration,
     seed: u64,
+    /// Since when each service has seemed to wait for an operator.
+    holding_since: BTreeMap<ServiceName, Instant>,
     pub strikes: Vec<Strike>,
     pub stuck_drains: Vec<Machine>,
     pub refusals: Mutex<Vec<Refusal>>,
@@ -55,7 +59,7 @@ enum Grip {
 impl<'a> Stage<'a> {
     pub fn new(lab: &'a TemporaryLab, loads: &'a Loads, patience: Duration, seed: u64) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let (strikes, stuck_drains, refusals) = Default::default();
+        let (holding_since, strikes, stuck_drains, refusals) = Default::default();
         Ok(Self {
             lab,
             loads,
@@ -63,6 +67,7 @@ impl<'a> Stage<'a> {
             runtime,
             patience,
             seed,
+            holding_since,
             strikes,
             stuck_drains,
             refusals,
@@ -99,16 +104,24 @@ impl<'a> Stage<'a> {
     }
 
     /// Waits until each service is protected or past mending, and says whether that came about.
-    pub fn await_mending(&self) -> Result<(Vec<ServiceStatus>, bool)> {
+    pub fn await_mending(&mut self) -> Result<(Vec<ServiceStatus>, bool)> {
         let deadline = Instant::now() + self.patience;
         loop {
             let late = Instant::now() > deadline;
             match self.services() {
-                Ok(services) if services.iter().all(is_settled) => return Ok((services, true)),
+                Ok(services) if self.are_settled(&services) => return Ok((services, true)),
                 outcome if late => return Ok((outcome?, false)),
                 _ => thread::sleep(POLL),
             }
         }
+    }
+
+    fn are_settled(&mut self, services: &[ServiceStatus]) -> bool {
+        let holding = services.iter().filter(|it| it.state == State::Holding && is_past_mending(it));
+        let since = |name| (name, self.holding_since.get(&name).copied().unwrap_or_else(Instant::now));
+        self.holding_since = holding.map(|it| since(it.name)).collect();
+        let lasting = LASTING_HOLD.min(self.patience / 2);
+        services.iter().all(is_settled) && self.holding_since.values().all(|since| since.elapsed() >= lasting)
     }
 
     fn services(&self) -> Result<Vec<ServiceStatus>> {
