@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use state::Journey;
+
 use crate::time::{LONG_AGO, Nanos, nanos};
 
 /// The bounds widen by 0.1% of elapsed time, to allow for drift.
@@ -28,6 +30,8 @@ pub(crate) struct PeerClock {
     most_at_worst: Nanos,
     /// How far it seemed ahead by the slowest of its recent messages.
     slowest: Nanos,
+    /// When the last silence ended, and `slowest` before that.
+    burst: (Nanos, Nanos),
     /// When its last message came.
     pub heard: Nanos,
 }
@@ -41,6 +45,7 @@ impl PeerClock {
             most,
             most_at_worst,
             slowest: -LONG_AGO,
+            burst: (LONG_AGO, -LONG_AGO),
             heard: now,
         }
     }
@@ -48,8 +53,17 @@ impl PeerClock {
     /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
     pub fn note_message(&mut self, now: Nanos, at: Nanos, made_after: Option<Nanos>) {
         let silence = (now - self.heard).max(0);
-        (self.heard, self.slowest) =
-            (self.heard + silence, (self.slowest + silence / LAG_DECAY).min(at - now));
+        let slowest = self.slowest + silence / LAG_DECAY;
+        // What has piled up while either side stood still comes all at once. Only the quickest of it shows the path.
+        self.slowest = if silence > nanos(Journey::PROMPT_WITHIN) {
+            self.burst = (now, slowest);
+            slowest.min(at - now)
+        } else if now < self.burst.0 + nanos(Journey::LOOK_EVERY) {
+            slowest.max(at - now).min(self.burst.1)
+        } else {
+            slowest.min(at - now)
+        };
+        self.heard += silence;
         (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
         self.most_at_worst += silence / WORST_DRIFT;
         if now >= self.period_ends {

@@ -71,6 +71,13 @@ fn a_frozen_gateways_aborted_request_is_still_in_doubt_when_a_later_primary_has_
 }
 
 #[test]
+fn a_primarys_own_standstill_does_not_delay_the_input_that_follows_it() {
+    for seed in [5_002_432, 5_002_783] {
+        passes(seed, Options { mix: Mix::OldBytes, ..Options::default() });
+    }
+}
+
+#[test]
 fn each_step_of_a_stop_an_update_and_a_removal_is_taken_once_wherever_a_failover_comes() {
     let runs = passing(0..100, Options { mix: Mix::Lives, ..Options::default() });
     let stages = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.failed_stages));

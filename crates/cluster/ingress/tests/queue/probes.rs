@@ -121,6 +121,26 @@ fn a_client_that_has_vanished_delays_others_for_3_s_and_again_only_once_it_has_s
 }
 
 #[test]
+fn the_time_that_messages_have_lain_here_during_a_standstill_is_no_lag_of_their_gateway() {
+    let mut bench = Bench::with_path(80);
+    bench.wait(1000);
+    let path = bench.paths[1];
+    for lain in [1000, 500, 0] {
+        bench.paths[1] = path + lain * MS;
+        bench.hear(1, None);
+    }
+    bench.send(0, (1, 'n'));
+    bench.bring(1, (2, 'x'), repeat(300));
+    assert_eq!(bench.take(), "nX");
+    bench.cut(&[answer(2, false)]);
+    bench.wait(10);
+    bench.send(0, (3, 'y'));
+    assert_eq!(bench.take(), "");
+    bench.wait(250);
+    assert_eq!(bench.take(), "y");
+}
+
+#[test]
 fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
     let mut bench = with_stale_request(true);
     bench.send(0, (3, 'y'));
