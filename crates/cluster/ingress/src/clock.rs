@@ -30,8 +30,8 @@ pub(crate) struct PeerClock {
     most_at_worst: Nanos,
     /// How far it seemed ahead by the slowest of its recent messages.
     slowest: Nanos,
-    /// When the last silence ended, and `slowest` before that.
-    burst: (Nanos, Nanos),
+    /// Until a message has followed those that ended a silence: when they came, and `slowest` before them.
+    burst: Option<(Nanos, Nanos)>,
     /// When its last message came.
     pub heard: Nanos,
 }
@@ -44,8 +44,8 @@ impl PeerClock {
             period_ends: now + PERIOD,
             most,
             most_at_worst,
-            slowest: -LONG_AGO,
-            burst: (LONG_AGO, -LONG_AGO),
+            slowest: LONG_AGO,
+            burst: Some((now, -LONG_AGO)),
             heard: now,
         }
     }
@@ -53,16 +53,7 @@ impl PeerClock {
     /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
     pub fn note_message(&mut self, now: Nanos, at: Nanos, made_after: Option<Nanos>) {
         let silence = (now - self.heard).max(0);
-        let slowest = self.slowest + silence / LAG_DECAY;
-        // What has piled up while either side stood still comes all at once. Only the quickest of it shows the path.
-        self.slowest = if silence > nanos(Journey::PROMPT_WITHIN) {
-            self.burst = (now, slowest);
-            slowest.min(at - now)
-        } else if now < self.burst.0 + nanos(Journey::LOOK_EVERY) {
-            slowest.max(at - now).min(self.burst.1)
-        } else {
-            slowest.min(at - now)
-        };
+        self.note_lag(now, silence, at - now);
         self.heard += silence;
         (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
         self.most_at_worst += silence / WORST_DRIFT;
@@ -76,6 +67,19 @@ impl PeerClock {
             self.most = self.most_at_worst;
         }
         made_after.into_iter().for_each(|asked| self.note_round_trip(at, asked));
+    }
+
+    /// What has piled up while either side stood still comes all at once. Only the quickest of those messages, and of
+    /// the next one, shows the path.
+    fn note_lag(&mut self, now: Nanos, silence: Nanos, ahead: Nanos) {
+        if let Some((_, before)) = self.burst {
+            self.slowest = self.slowest.max(ahead).min(before);
+        }
+        if self.burst.is_none_or(|(came, _)| now >= came + nanos(Journey::LOOK_EVERY)) {
+            let before = self.slowest + silence / LAG_DECAY;
+            self.burst = (silence > nanos(Journey::PROMPT_WITHIN)).then_some((now, before));
+            self.slowest = before.min(ahead);
+        }
     }
 
     /// What it made `at` its own time was made after `asked`.

@@ -78,6 +78,13 @@ fn a_primarys_own_standstill_does_not_delay_the_input_that_follows_it() {
 }
 
 #[test]
+fn a_far_gateways_standstill_does_not_delay_the_input_that_follows_it() {
+    for seed in [6_000_521, 6_000_523, 6_000_855] {
+        passes(seed, Options { mix: Mix::OldBytes, ..Options::default() });
+    }
+}
+
+#[test]
 fn each_step_of_a_stop_an_update_and_a_removal_is_taken_once_wherever_a_failover_comes() {
     let runs = passing(0..100, Options { mix: Mix::Lives, ..Options::default() });
     let stages = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.failed_stages));

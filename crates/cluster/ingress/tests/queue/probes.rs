@@ -120,13 +120,13 @@ fn a_client_that_has_vanished_delays_others_for_3_s_and_again_only_once_it_has_s
     assert!(is_delaying(&mut bench, 7000));
 }
 
-#[test]
-fn the_time_that_messages_have_lain_here_during_a_standstill_is_no_lag_of_their_gateway() {
+/// The gateway that is 80 ms away is heard after each of these pauses, with a message that has been held for so long.
+fn assert_no_lag(messages: &[(u32, u32)]) {
     let mut bench = Bench::with_path(80);
-    bench.wait(1000);
     let path = bench.paths[1];
-    for lain in [1000, 500, 0] {
-        bench.paths[1] = path + lain * MS;
+    for &(pause, held) in messages {
+        bench.wait(pause);
+        bench.paths[1] = path + held * MS;
         bench.hear(1, None);
     }
     bench.send(0, (1, 'n'));
@@ -138,6 +138,16 @@ fn the_time_that_messages_have_lain_here_during_a_standstill_is_no_lag_of_their_
     assert_eq!(bench.take(), "");
     bench.wait(250);
     assert_eq!(bench.take(), "y");
+}
+
+#[test]
+fn the_time_that_messages_have_lain_here_during_a_standstill_is_no_lag_of_their_gateway() {
+    assert_no_lag(&[(1000, 1000), (0, 500), (0, 0)]);
+}
+
+#[test]
+fn a_message_that_a_gateway_has_stood_still_with_shows_no_lag_once_a_prompt_one_has_followed() {
+    assert_no_lag(&[(1000, 1000), (160, 0)]);
 }
 
 #[test]
