@@ -18,3 +18,5 @@
   In 990009824 of `lost-etcd`, a suspension had been lifted and the primary served, but one client got nothing. In 990019685 of `old-disks`, a disk was rolled back as a handover began, and no primary came.
   Test: `seeds::clients_are_served_in_time_after_two_rare_storms`.
 - **The marked seeds play other runs** since the simulator has had [the real TCP and primary](simulator-on-real-parts.md), so their passing shows nothing.
+- **A far gateway's long freeze, open.** In 6501266 of `old-bytes`, a gateway 80 ms away woke after 5.7 s with messages that it had stamped before. All input was then up to 1.3 s late, and a client that gives up after 0.36 s got no answer for 3 s.
+  That looks like what is left of [the lag that a standstill feigns](simulator-on-real-parts.md#fresh-seeds). It was not traced further. Test: `seeds::impatient_clients_are_served_in_time_*`.

@@ -27,11 +27,27 @@ A client that aborts keeps a pool of connections. Without that it can't write ag
 | **Last requests were lost** to a fault of a node. In a replay, a repeat of old bytes pulled its connection's newer requests to the front, and they overtook everyone else's. | about 30 of 500 seeds, far gateways aside | Each request goes by its own date. |
 | **Steps still bred steps** beside a far gateway, three rounds in a row, since each new replay renewed their time. | 1 of 800 seeds | Steps get an eighth of any longer time. |
 | **An aborted request followed a newer one,** by 0.28 s. A gateway dates the bytes before a reset one look later, and that just missed the window in which it puts a freeze's doubt on them. So the newer request counted as old. | 1 of 3,200 seeds | The window is as long as the shortest freeze. Test: `seeds::a_frozen_gateways_aborted_request_*`. |
-| **A last request is lost** in a failover of under 1 s, if its gateway is 10 ms further away and its lease has run out. Input goes on 3 ms after the others have answered. Seed 5002036 of `old-bytes`. | 1 of 3,200 seeds | **Open.** To wait for each gateway would lengthen every failover beside a dead one by up to 0.5 s. |
+| **A last request is lost** in a failover of under 1 s, if its gateway is 10 ms further away and its lease has run out. Input goes on 3 ms after the others have answered. Seed 5002036 of `old-bytes`. | 1 of 3,200 seeds | **[Open](bug-lost-last-requests.md).** |
 | **After a primary has stood still, all input is up to 1.3 s late** while probes are out. The time that messages lay in its own socket counts as their gateway's lag. Impatient clients waited over 3 s. Seeds 5002432 and 5002783. | 2 of 3,200 seeds | Of a burst after a silence, only the quickest message counts. |
 | The bounds on a gateway's clock allowed 0.1% of drift, and the fault model 2%. | 66 failing seeds of 500, against 50 with no drift | A packet's age allows 2%. The order is promised for 0.1%, and the mix draws that. |
 
 Those 3,200 were fresh seeds, from 5000000, run before the last two of these fixes. The other 3,196 passed.
+
+## Fresh seeds
+
+The aim was 100,000 seeds of `old-bytes`, and it was missed. A seed takes 0.2 s of CPU in the profile `simulation`, without LTO or a guiding profile, and the machine was overloaded by other work.
+
+| Code | Seeds of `old-bytes` | Aborted requests out of order | Stalls over 3 s | Last requests lost |
+|---|---|---|---|---|
+| 779811e8 with "Take no standstill of the primary for a gateway's lag" | 3,500, from 6000000 | 0 | 4 | 1 |
+| That with "Take no standstill of a far gateway for the lag of its path" | 11,500, from 6100000, 6300000 and 6500000 | 0 | [1, open](bug-rare-holds.md) | [9, open](bug-lost-last-requests.md) |
+
+**A standstill feigned a lag again.** A gateway 80 ms away woke with messages that it had stamped before it froze. Its next one came after their burst had ended, so it seemed seconds late, and all input waited 1.3 s while probes were out.
+Now the next message counts with the burst, and so does a session's first. All four seeds then passed. One of them had a real queue, and was not traced to the end. A minimum over every 50 ms would be simpler, but would hide a path on which only some messages are late. It was not tried.
+
+Each of the nine other mixes ran 1,000 seeds from 7000000, on f70f624b with the first of those two fixes. No answer was wrong, and no client stalled.
+Two failed with "a keep-alive acknowledged something new": 7000421 of `old-disks` and 7000322 of `recoveries`. In both, a client drew the port of its former connection again after a recovery, and the gateway then sent the former connection its keep-alive.
+The check keeps one acknowledged number for each address, which the new handshake had replaced. So by their traces these are false alarms. The check is unchanged, and `make simulate` will stop at such seeds.
 
 ## Planted bugs
 

@@ -85,6 +85,16 @@ fn a_far_gateways_standstill_does_not_delay_the_input_that_follows_it() {
 }
 
 #[test]
+fn no_brief_fault_of_a_node_loses_a_last_request_beside_near_gateways() {
+    let options = Options { mix: Mix::OldBytes, ..Options::default() };
+    for seed in [5_002_036, 6_003_396] {
+        let verdict = run(seed, options).map(drop).map_err(|it| it.0);
+        assert!(verdict.as_ref().err().is_none_or(|why| why.starts_with("last request")), "{verdict:?}");
+        known_bug::may_show("lost-last-requests", verdict);
+    }
+}
+
+#[test]
 fn each_step_of_a_stop_an_update_and_a_removal_is_taken_once_wherever_a_failover_comes() {
     let runs = passing(0..100, Options { mix: Mix::Lives, ..Options::default() });
     let stages = BTreeSet::from_iter(runs.into_iter().flat_map(|run| run.failed_stages));
@@ -190,6 +200,14 @@ fn clients_are_served_in_time_after_two_rare_storms() {
         assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
         known_bug::may_show("rare-holds", verdict);
     }
+}
+
+#[test]
+fn impatient_clients_are_served_in_time_after_a_far_gateways_long_freeze() {
+    let verdict =
+        run(6_501_266, Options { mix: Mix::OldBytes, ..Options::default() }).map(drop).map_err(|it| it.0);
+    assert!(verdict.as_ref().err().is_none_or(|why| why.contains("stalled for over 3 s")), "{verdict:?}");
+    known_bug::may_show("rare-holds", verdict);
 }
 
 #[test]
