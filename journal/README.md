@@ -200,6 +200,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 - [Clients that give up, slow machines and uneven links](impatient-clients.md). What an answer must be once requests are given up.
 - [The simulator runs the real TCP, queue, primary and reconcile](simulator-on-real-parts.md).
+- [Tests that must hit a moment](tests-that-hit-a-moment.md). They wait for an event in a trace, or stop a process at a named point.
 
 ## Bugs, each with its cause and its test
 
