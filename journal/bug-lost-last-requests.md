@@ -9,5 +9,5 @@ A last request is one that its client sends together with a reset. Nobody has ac
 - **After a standstill of the primary of under 2 s** (seed 6003396). No replay follows one so short, so the gateways' messages go in as they are read.
   A gateway dates a packet by the last look that found its queue empty, which was 64 ms earlier here. The request was late through the standstill, and other input may have been over 50 ms newer than that date.
   To judge such a first copy by a later date would use up the margin of the order's 0.1 s. It was not tried.
-- **The other seeds** were sorted by their traces' first lines only. After a busy primary, each lost request was a first copy that was dated 59 to 71 ms early. After a failover, each was a repeat, beside a gateway 10 ms away.
+- **Nine other seeds** were sorted by their traces' first lines only. After a busy primary, each lost request was a first copy that was dated 59 to 71 ms early. After a failover, each was a repeat, beside a gateway 10 ms away.
 - **Open.** Test: `seeds::no_brief_fault_of_a_node_loses_a_last_request_beside_near_gateways`.

@@ -40,7 +40,7 @@ The aim was 100,000 seeds of `old-bytes`, and it was missed. A seed takes 0.2 s 
 | Code | Seeds of `old-bytes` | Aborted requests out of order | Stalls over 3 s | Last requests lost |
 |---|---|---|---|---|
 | 779811e8 with "Take no standstill of the primary for a gateway's lag" | 3,500, from 6000000 | 0 | 4 | 1 |
-| That with "Take no standstill of a far gateway for the lag of its path" | 11,500, from 6100000, 6300000 and 6500000 | 0 | [1, open](bug-rare-holds.md) | [9, open](bug-lost-last-requests.md) |
+| That with "Take no standstill of a far gateway for the lag of its path", as in 2b7a0cf7 | 21,500, in six ranges between 6100000 and 7000000 | 0 | [2, open](bug-rare-holds.md) | [10, open](bug-lost-last-requests.md) |
 
 **A standstill feigned a lag again.** A gateway 80 ms away woke with messages that it had stamped before it froze. Its next one came after their burst had ended, so it seemed seconds late, and all input waited 1.3 s while probes were out.
 Now the next message counts with the burst, and so does a session's first. All four seeds then passed. One of them had a real queue, and was not traced to the end. A minimum over every 50 ms would be simpler, but would hide a path on which only some messages are late. It was not tried.
