@@ -38,6 +38,14 @@ The pending revision needed no field of its own. One that ends no program is app
 - A command that can't be carried out is refused when it comes, and not when its turn in the queue does.
 - A start is dated by the turn that made it, and a restart's delay by the beginning of the cut that had the exit. Each was read from the clock just afterwards.
 
+An independent check of the rebuild, by a model, read the old code beside the new, and found these too. None can lose an answer.
+
+- Input that comes outside the gateways' socket, as a relayed packet or a command does, goes in after the turn's cut, and not before. That cut then sends no receipts, as with any input that waits.
+- The files of a `cp` are required when it comes, which may be an epoch before it is carried out.
+- An image that can be restored and still says `Starting` is taken for running.
+
+It also found an old bug that the rebuild had kept. **A stop spun while it awaited a replay,** for up to 0.5 s beside a silent gateway: no turn counts a grace meanwhile, so its timer stayed in the past. That timer is now off until the replay is over. Test: `a_stop_sleeps_while_it_waits_*`.
+
 ## Cost
 
 By reading the code, a request and an epoch have no new allocation or system call. There is one reading of the clock less in each epoch, since the pause is measured to the time of the last plan. A backup no longer works out the budget's `Path`, three times in each turn, for nothing.

@@ -53,6 +53,8 @@ impl<S: Sandbox> Primary<S> {
                 Life::AwaitingRestart { at, .. } => Some(at),
                 _ => None,
             },
+            // No turn looks at a stop meanwhile, so this would stay in the past.
+            Timer::Grace if self.ingress.awaits_replay() => None,
             Timer::Grace => match self.life() {
                 Life::Closing { farewell, .. } => Some(farewell.next_look()),
                 Life::Stopped(stop) if !stop.saved.intent.is_removal => None,

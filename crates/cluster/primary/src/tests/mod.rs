@@ -189,6 +189,19 @@ fn a_grace_stands_still_while_nothing_commits() {
 }
 
 #[test]
+fn a_stop_sleeps_while_it_waits_for_a_silent_gateways_replay() {
+    let mut bench = Bench::new(spec(DEAF));
+    stop(&mut bench);
+    bench.pass(GRACE / 4);
+    bench.primary().set_gateways(["silent".parse().unwrap()].into());
+    bench.now = bench.now + ingress::STANDSTILL;
+    bench.pass(GRACE);
+    assert!(bench.primary().ingress.awaits_replay());
+    bench.pass(SECOND);
+    assert!(bench.history().ends_with("kill"));
+}
+
+#[test]
 fn a_new_limit_ends_no_program() {
     let mut bench = Bench::new(spec("old"));
     revise(&mut bench.assignment);
