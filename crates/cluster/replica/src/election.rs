@@ -413,7 +413,55 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use wire::{Durability, ServiceId};
+
     use super::*;
+    use crate::message::Hello;
+    use crate::{Config, Desired, Input, Limits, Saved, Secret};
+
+    const NOW: Moment = Moment(0);
+
+    fn member(index: u64) -> Member {
+        Member { node: format!("n{index}").parse().unwrap(), id: ReplicaId::new(index) }
+    }
+
+    fn hear(replica: &mut Replica, from: Member) {
+        let (peer_state, evidence) = (replica.local.peer_state(), replica.local.evidence.clone());
+        replica.on_hello(NOW, from, Hello { peer_state, desired: None, evidence, wants_answer: false });
+    }
+
+    /// The first of five voters. It has just heard from each, and these have refused it their votes.
+    fn refused_by(others: &[u64]) -> Replica {
+        let (Member { node, id }, service, secret) = (member(0), ServiceId(1), Secret([0; 32]));
+        let config =
+            Config { service, node, id, secret, durability: Durability::Disk, limits: Limits::default() };
+        let mut replica = Replica::new(NOW, config, Saved::default()).unwrap();
+        let members = (0..5).map(|it| member(it).node).collect();
+        replica.handle(NOW, Input::Desired(Desired { generation: 1, members, preferred_primary: None }));
+        replica.create(NOW).unwrap();
+        (1..5).for_each(|it| hear(&mut replica, member(it)));
+        while replica.poll(NOW).is_some() {}
+        replica.election.refused = others.iter().copied().map(member).collect();
+        replica.election.answered = replica.election.refused.clone();
+        replica
+    }
+
+    #[test]
+    fn a_voter_that_was_replaced_counts_as_lost_when_a_vote_is_split() {
+        let mut replica = refused_by(&[1]);
+        assert!(!replica.is_split(NOW));
+        hear(&mut replica, Member { id: ReplicaId::new(9), ..member(2) });
+        assert!(replica.is_split(NOW));
+    }
+
+    #[test]
+    fn after_terms_in_vain_a_split_vote_waits_only_for_voters_that_have_yet_to_answer() {
+        let mut replica = refused_by(&[1, 2]);
+        (1..=3).for_each(|term| _ = replica.election.candidacy(NOW, Term(term)));
+        assert!(!replica.is_split(NOW));
+        replica.election.answered.extend([member(3), member(4)]);
+        assert!(replica.is_split(NOW));
+    }
 
     #[test]
     fn votes_that_split_quickly_are_not_taken_for_slow_disks() {
