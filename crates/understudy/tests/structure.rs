@@ -176,9 +176,13 @@ fn temporary_folders_come_only_from_the_function_that_makes_them_private() {
 /// Words that stand for the host's clock, files, sockets, threads or random numbers. A hash map's order is random too,
 /// but one that is only looked up in does no harm.
 const WAYS_TO_THE_HOST: &str = "Instant SystemTime UNIX_EPOCH io fs os env thread process File UdpSocket TcpStream \
-    TcpListener ToSocketAddrs RandomState print println eprint eprintln dbg rand getrandom libc rustix nix mio";
+    TcpListener ToSocketAddrs RandomState print println eprint eprintln dbg rand getrandom libc rustix nix mio Condvar mpsc \
+    tunnel quic Credentials Revoked";
+/// Methods that reach the host through a value whose type need not be named, such as a path in a spec.
+const CALLS_OF_THE_HOST: &str = "elapsed exists try_exists is_dir metadata symlink_metadata read_dir read_link \
+    canonicalize to_socket_addrs";
 
-/// Those of them that it has as a type, a macro or a part of a path, outside comments and its tests.
+/// Those of them that it has as a type, a macro, a part of a path or a call, outside comments and its tests.
 fn ways_to_the_host(source: &str) -> BTreeSet<&'static str> {
     let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap().lines();
     let code = Vec::from_iter(code.map(|line| line.split("//").next().unwrap())).join("\n");
@@ -192,7 +196,8 @@ fn ways_to_the_host(source: &str) -> BTreeSet<&'static str> {
             !before.ends_with(is_in_name) && !after.starts_with(is_in_name) && (is_item || is_imported)
         })
     };
-    WAYS_TO_THE_HOST.split_whitespace().filter(has).collect()
+    let calls = CALLS_OF_THE_HOST.split_whitespace().filter(|name| code.contains(&format!(".{name}(")));
+    WAYS_TO_THE_HOST.split_whitespace().filter(has).chain(calls).collect()
 }
 
 /// Otherwise the simulator could not run them, or a seed would not replay.
@@ -201,6 +206,8 @@ fn the_primary_and_its_input_queue_do_no_io_and_read_no_clock() {
     let sample =
         "use std::{fs, time}; fn f() { time::Instant::now(); println!(); let process = spec.env; } // File";
     assert_eq!(ways_to_the_host(sample), ["Instant", "fs", "println"].into());
+    let sample = "use wire::tunnel::Socket; fn f() { spec.workdir.exists(); journey.elapsed; }";
+    assert_eq!(ways_to_the_host(sample), ["exists", "tunnel"].into());
     for name in ["primary", "ingress", "budget"] {
         let files = sources(&Path::new(&manifest_of(name)).with_file_name("src"), &[]);
         assert!(files.len() > 1);
