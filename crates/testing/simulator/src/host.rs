@@ -104,6 +104,7 @@ impl AtWork<'_> {
                 world.oracle.require(process.primary.is_none(), "an epoch was applied to a primary");
                 world.oracle.check_apply(process.whole_image(), EpochId::of(&epoch));
                 world.oracle.check_report(EpochId::of(&epoch));
+                world.check_steps(EpochId::of(&epoch));
                 process.image = Some(EpochId::of(&epoch));
             }
             Action::Promote { term, start } => self.promote(term, start),
@@ -154,6 +155,7 @@ impl AtWork<'_> {
                 world.sync_chain.at_first_answer.get_or_insert(world.sync_chain.length);
             }
             world.oracle.check_report(epoch);
+            world.check_steps(epoch);
             *image = Some(epoch);
         }
         receipts.for_each(|(gateway, receipt)| self.send_to_gateway(gateway, receipt));

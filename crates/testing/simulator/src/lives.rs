@@ -13,6 +13,7 @@ use state::ContentHash;
 use crate::Failure;
 use crate::faults::{Fault, isolation};
 use crate::machine::MACHINES;
+use crate::oracle::EpochId;
 use crate::program::{Release, Step};
 use crate::scenario::LOOK;
 use crate::world::{Event, World};
@@ -135,6 +136,7 @@ impl World {
         let stages = places.into_iter().rev().map(|it| stages[it]).collect();
         self.traps = Traps { stages, has_sprung: false, seen: self.traps.seen };
         let (expected, began, promotions) = (self.ask_for(change), self.now, self.summary.promotions);
+        self.due_steps.extend(&expected);
         let is_made = |world: &Self| {
             let primary = world.machines[world.primary()?].process.as_ref()?.primary.as_ref()?;
             let steps = world.committed_steps()?.split_off(before.len().min(world.committed_steps()?.len()));
@@ -203,6 +205,16 @@ impl World {
     /// All that has happened to the program, as of the primary's last commit.
     fn committed_steps(&self) -> Option<Vec<Step>> {
         Some(self.oracle.steps_until(self.machines[self.primary()?].process.as_ref()?.whole_image()?))
+    }
+
+    /// For a committed epoch, in any mix. Clients excuse the resets of a program that has ended, so this must not.
+    pub fn check_steps(&mut self, epoch: EpochId) {
+        if !self.oracle.changes(epoch).deeds.steps.is_empty() {
+            let steps = self.oracle.steps_until(epoch);
+            if !self.due_steps.starts_with(&steps) {
+                self.oracle.fail(format!("the program took {steps:?}, and not {:?}", self.due_steps));
+            }
+        }
     }
 
     /// A primary has taken a turn.

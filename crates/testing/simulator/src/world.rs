@@ -25,7 +25,7 @@ use crate::lives::{Traps, Wish};
 use crate::machine::{Happening, MACHINES, Machine};
 use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
-use crate::program::Temper;
+use crate::program::{Step, Temper};
 use crate::requests::{RequestId, Requests};
 use crate::ruin::Ruin;
 use crate::slow_syncs::SyncChain;
@@ -195,6 +195,8 @@ pub struct World {
     pub is_poisoned: bool,
 
     pub wish: Wish,
+    /// All that is to have happened to the program once the latest change is made.
+    pub due_steps: Vec<Step>,
     pub traps: Traps,
     pub controller: Controller,
     pub etcd: Etcd,
@@ -252,6 +254,7 @@ impl World {
             service: FIRST_ID,
             other_groups: BTreeMap::new(),
             wish: Wish::default(),
+            due_steps: vec![Step::Started(0)],
             traps: Traps::default(),
             controller: Controller::new(),
             etcd: Etcd::default(),
