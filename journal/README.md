@@ -201,6 +201,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Clients that give up, slow machines and uneven links](impatient-clients.md). What an answer must be once requests are given up.
 - [The simulator runs the real TCP, queue, primary and reconcile](simulator-on-real-parts.md).
 - [Tests that must hit a moment](tests-that-hit-a-moment.md). They wait for an event in a trace, or stop a process at a named point.
+- [The checks of the fixes for known losses](checks-of-0.4-losses.md). What each found, and what the horizon costs in last requests.
 
 ## Bugs, each with its cause and its test
 
