@@ -146,8 +146,7 @@ impl World {
             is_over.then_some(steps)
         };
         while self.now
-            < began.max(self.calm_at)
-                + CHANGE_LIMIT * (1 + self.summary.promotions - promotions).min(MOST_PRIMARIES) as u32
+            < began + CHANGE_LIMIT * (1 + self.summary.promotions - promotions).min(MOST_PRIMARIES) as u32
         {
             self.run_for(LOOK / 5)?;
             match is_made(self) {
