@@ -9,8 +9,10 @@ Each group of fixes had an independent check by a model that wrote none of its c
 | Backups and environments | Sites that share a folder; renewal; a wiped and a restored etcd | Six: a drill that stood in for a lost site (twice), `--all` taking a living site's services, two saves with one name, specs in the clear after new certificates, a value in an error. |
 | Realms and old disks | The upgrade in both orders; 6,362 aborts; eight rollbacks; 16 power cuts beside a dead gateway; real `dpkg` | A UDP listener kept its old realm after the upgrade. |
 | The sandbox | 145 cases beside Linux; a program that checks its own memory, with drawn plans | A program that made a segment on a node without `modify_ldt` exited and lost its memory. |
+| The primary and the simulator | The old code beside the new, line by line; fixes taken out again | A stop that spun. A check that excused any end of the program. |
 
-**Changed tests.** Three sets had become weaker, and were put back: two deleted tests of the queue, one of which then failed; two undos that had been given a whole folder with `--release`; and the impatient campaign's faults.
+**Changed tests.** Four sets had become weaker, and were put back: two deleted tests of the queue, one of which then failed; two undos that had been given a whole folder with `--release`; the impatient campaign's faults; and the time limit of the simulator's `lives`.
+The simulator's pinned seeds play other runs now. Three that were tried passed without their fixes. Two of those have unit tests instead, and `leader_beyond` has none. The others were not tried.
 
 **What the horizon costs.** More last requests are lost than in 0.3. None had been acknowledged.
 
