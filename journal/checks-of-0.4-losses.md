@@ -26,3 +26,10 @@ The simulator's pinned seeds play other runs now. Three that were tried passed w
 **The aim of less code was missed.** The queue and the realms are smaller, with nine fewer time constants. The options, messages, sealing and translation of protocol 6 add more than that.
 
 **The first whole run of the tests,** at d4bf28e1, passed 5,722 and failed one, which had started before the release that it needs was built.
+
+**The second,** at 773443db, took 24 minutes, passed 5,751 and failed one. After `restart -t 1` and a failover, a Python program had not printed the line of its handler for SIGTERM.
+
+- **Cause.** CPython runs no handler for a signal that comes just before `time.sleep` blocks. The epoch that carries the program's "up" can have it at that point, and the next primary signals it at once.
+- **Shown** on cores that were shared with busy loops, with a descriptor that notes each signal. In 3 of 253 restarts the signal was delivered and the handler didn't run, and no signal was ever missing. A program that is woken through such a descriptor handled 507 of 507.
+- **The test** now has that program, with the same steps and limits. An independent check, by a model, noted that it no longer needs a sleep to be interrupted after a restore. `an_interrupted_sleep_says_what_is_left`, among the system calls' tests, demands that.
+- **Seen by reading, and not mended.** A grace charges the time up to its first look in full, even if the sandbox has not yet taken the signal. That is under 1 s, and 0.3 does the same.

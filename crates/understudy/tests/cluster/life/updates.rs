@@ -128,8 +128,11 @@ fn a_new_image_replaces_all_but_what_is_to_be_kept() {
 #[test]
 fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
     let cluster = three_nodes();
-    let program = "import signal, socket, time; signal.signal(15, lambda *_: print('term', flush=True)); \
-                   door = socket.create_server(('', 9)); print('up', flush=True); time.sleep(600)";
+    // Python runs no handler for a signal that comes just before it sleeps, unless a descriptor wakes it.
+    let program = "import os, signal, socket; signal.signal(15, lambda *_: os.write(1, b'term\\n')); \
+                   woken, waker = os.pipe(); os.set_blocking(waker, False); signal.set_wakeup_fd(waker); \
+                   door = socket.create_server(('', 9)); print('up', flush=True); \
+                   all(iter(lambda: os.read(woken, 1), None))";
     cluster.ok(&format!("run stubborn --restart always -- /usr/bin/python3 -c \"{program}\""));
     let own_lines = || {
         Vec::from_iter(cluster.ok("logs stubborn").lines().filter(|it| !it.contains(':')).map(str::to_owned))
