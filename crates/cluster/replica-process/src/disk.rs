@@ -175,6 +175,7 @@ impl Disk {
         peer_is_writing: bool,
         rank: usize,
     ) {
+        self.store.note_time(now);
         self.store.note_image(image);
         let need = self.store.checkpoint_need();
         if !self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) && need != Need::Overdue {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::disk::BLOCK;
-use super::{Entry, Mark};
+use super::{Entry, Mark, parity};
 use crate::{Error, checksum, envelope};
 
 /// Copying an entry of this size takes longer than the two more writes for its ends do.
@@ -69,16 +69,16 @@ impl Salt {
     /// The batch's number, the body's length and checksum, and a checksum of those three.
     const HEADER: usize = 32;
 
-    /// There is capacity for its double, up to `largest_doubled`.
-    pub fn seal(self, number: u64, records: &[Record], largest_doubled: usize) -> Batch<'_> {
-        let is_lent = |entry: &Entry| entry.bytes.len() >= WORTH_LENDING.max(largest_doubled);
+    /// There is capacity for its guard, up to `largest_guarded`.
+    pub fn seal(self, number: u64, records: &[Record], largest_guarded: usize) -> Batch<'_> {
+        let is_lent = |entry: &Entry| entry.bytes.len() >= WORTH_LENDING.max(largest_guarded);
         let own_size = |record: &Record| match record {
             Record::Entry(entry) if is_lent(entry) => 4 * BLOCK,
             record => record.size() as usize,
         };
         let size: usize = records.iter().map(own_size).sum();
-        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + size.min(largest_doubled));
-        let start = buffer.as_ptr().align_offset(BLOCK);
+        let mut buffer = Vec::<u8>::with_capacity(5 * BLOCK + size + size.min(largest_guarded));
+        let start = buffer.as_ptr().align_offset(BLOCK) + BLOCK;
         buffer.resize(start + Self::HEADER, 0);
         let mut batch = Batch { buffer, start, lent: Vec::new() };
         for record in records {
@@ -98,12 +98,19 @@ impl Salt {
 
     /// The number of the batch that starts here, if one does, and its body, if that is whole.
     pub fn unseal(self, bytes: &[u8]) -> Option<(u64, Option<&[u8]>)> {
-        let (header, rest) = bytes.split_at_checked(Self::HEADER)?;
-        let (fields, _) = header.as_chunks();
-        let [number, len, of_body, of_header] =
-            std::array::from_fn(|field| u64::from_le_bytes(fields[field]));
-        let body = || rest.get(..len as usize).filter(|body| self.checksum(body) == of_body);
-        (self.checksum(fields[..3].as_flattened()) == of_header).then(|| (number, body()))
+        let header @ [number, len, of_body, _] = Self::fields(bytes)?;
+        let body = || bytes[Self::HEADER..].get(..len as usize).filter(|body| self.checksum(body) == of_body);
+        self.is_sound(header).then(|| (number, body()))
+    }
+
+    /// Those of the header, if one is here.
+    pub fn fields(bytes: &[u8]) -> Option<[u64; 4]> {
+        let (fields, _) = bytes.get(..Self::HEADER)?.as_chunks();
+        Some(std::array::from_fn(|field| u64::from_le_bytes(fields[field])))
+    }
+
+    pub fn is_sound(self, [fields @ .., of_header]: [u64; 4]) -> bool {
+        self.checksum(fields.map(u64::to_le_bytes).as_flattened()) == of_header
     }
 
     /// The room that a batch with such a body takes.
@@ -118,7 +125,7 @@ impl Salt {
 
 /// The disk can take all of it from where it lies.
 pub struct Batch<'a> {
-    /// The batch begins at `start`, which is that of a block in memory.
+    /// The batch begins at `start`, which is that of a block in memory. There is room for a block before it.
     buffer: Vec<u8>,
     start: usize,
     /// Whole blocks of large entries, each with the place in the buffer at which it is left out.
@@ -135,6 +142,19 @@ impl<'a> Batch<'a> {
         assert!(self.lent.is_empty(), "only an entry that is too large to double is lent");
         self.buffer.resize(self.start + self.room(), 0);
         self.buffer.extend_from_within(self.start..);
+    }
+
+    /// Adds its [`parity`], after it or else before it.
+    pub fn add_parity(&mut self, is_after: bool) {
+        assert!(self.lent.is_empty(), "an entry that is lent is too large for a parity");
+        self.buffer.resize(self.start + self.room(), 0);
+        let parity = parity::of(self.buffer[self.start..].as_chunks().0);
+        if is_after {
+            self.buffer.extend_from_slice(&parity);
+        } else {
+            self.start -= BLOCK;
+            self.buffer[self.start..][..BLOCK].copy_from_slice(&parity);
+        }
     }
 
     /// What to write, and where.
@@ -189,7 +209,7 @@ mod tests {
             });
             let records = entries.clone().map(Record::Entry);
             let (batch, mut written) = (salt.seal(5, &records, 256 << 10), Vec::new());
-            assert!(batch.buffer.len() < 10 * BLOCK);
+            assert!(batch.buffer.len() < 11 * BLOCK);
             for (offset, piece) in batch.runs_from(0) {
                 assert!(
                     offset == written.len() as u64 && (piece.as_ptr().addr() | written.len()) % BLOCK == 0

@@ -4,12 +4,12 @@
 //! and are never renamed: only the batches' numbers give their order. Each batch is synced before the
 //! next is written. So a bad batch with a later one after it is damage, and can't be a torn write.
 //!
-//! The last batch has none after it. So a small one is written twice in a row, with one flush.
-//! A large one is *exposed*, and counts as durable only once another has followed it.
-//! The slower a disk is over any flush, the more bytes a second one is worth, and the larger the batches that are doubled.
+//! The last batch has none after it. So a small one is written with a *guard* in the same flush: its [`parity`].
+//! A large one is *exposed*, and counts as durable only once another has followed it. The slower a disk is over any
+//! flush, the more bytes a second one is worth, and the larger the batches that are guarded by a double.
 //!
-//! A double must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
-//! each overwrites the double of the one before last.
+//! A guard must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
+//! each overwrites the guard of the one before last.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,7 +20,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::batch::{Record, Salt};
-use super::disk::{Disk, DiskFile, blocks_for, gently};
+use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
+use super::parity;
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
@@ -30,8 +31,8 @@ const LARGEST_SEGMENT: u64 = 16 << 20;
 const NOT_WORTH_ZEROS: u64 = 512 << 10;
 const ZEROS_AT_ONCE: usize = 256 << 10;
 const WRITES_TO_A_FLUSH: usize = 4;
-/// Writing this much again costs about as much as another flush.
-const LARGEST_DOUBLED: usize = 256 << 10;
+/// Writing more than this costs more than another flush.
+const LARGEST_SMALL: usize = parity::MOST_BLOCKS * BLOCK;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
 /// From this on a flush is worth the bytes that a modest disk writes meanwhile, at this many in a second.
@@ -50,7 +51,7 @@ pub struct Segment {
     pub size: u64,
     /// The room that its batches take.
     pub used: u64,
-    /// Where more can go. It holds zeros, doubles, or batches from an earlier use.
+    /// Where more can go. It holds zeros, guards, or batches from an earlier use.
     pub gap: Range<u64>,
     pub first_batch: u64,
     pub highest_index: u64,
@@ -77,6 +78,7 @@ pub fn segment_name(file: u64) -> String {
 pub struct End {
     pub next_batch: u64,
     pub is_exposed: bool,
+    pub rests_on_parity: bool,
 }
 
 /// The time since batches were last freed.
@@ -115,9 +117,10 @@ pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
     is_exposed: bool,
-    /// Which end of the gap has the last batch, and the room that its double takes there.
+    rests_on_parity: bool,
+    /// Which end of the gap has the last batch, and the room that its guard takes there.
     last_was_in_front: bool,
-    last_double: u64,
+    last_guard: u64,
     /// What a flush takes whatever its size, as far as that is known.
     latency: Duration,
     /// Of the last two small batches. A larger one counts only if it was quicker.
@@ -136,7 +139,7 @@ pub struct Log {
 impl Log {
     /// Goes on from the segments that recovery found.
     pub fn resume(disk: Arc<Disk>, salt: Salt, end: End, segments: Vec<Segment>) -> io::Result<Self> {
-        let End { next_batch, is_exposed } = end;
+        let End { next_batch, is_exposed, rests_on_parity } = end;
         let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
         let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
         live.make_contiguous().sort_by_key(|segment| segment.first_batch);
@@ -147,8 +150,9 @@ impl Log {
             disk,
             salt,
             is_exposed,
+            rests_on_parity,
             last_was_in_front: false,
-            last_double: 0,
+            last_guard: 0,
             latency: Duration::ZERO,
             least_flushes: [Duration::ZERO; 2],
             next_batch,
@@ -171,6 +175,11 @@ impl Log {
         self.is_exposed
     }
 
+    /// Whether damage to two blocks of the last batch would pass for a torn write. An empty batch after it ends that.
+    pub fn rests_on_parity(&self) -> bool {
+        self.rests_on_parity
+    }
+
     /// What any flush takes, if the disk is slow for its flushes.
     pub fn slow_flush(&self) -> Option<Duration> {
         Some(self.latency).filter(|latency| *latency >= SLOW_FLUSH)
@@ -181,42 +190,39 @@ impl Log {
         self.least_flushes[0].min(self.least_flushes[1])
     }
 
-    fn largest_doubled(&self) -> usize {
+    fn largest_guarded(&self) -> usize {
         match self.least_flush() {
             _ if self.latency >= SLOW_FLUSH => usize::MAX,
             flush if flush >= DEAR_FLUSH => (flush.min(SLOW_FLUSH).as_secs_f64() * MODEST_RATE) as usize,
-            _ => LARGEST_DOUBLED,
+            _ => LARGEST_SMALL,
         }
     }
 
-    /// Whether records of about this size fit the segment that is being written, with their double.
+    /// Whether a small batch with records of about this size fits the segment that is being written.
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.fits(2 * Salt::room(bytes as usize) as u64)
+        self.fits((Salt::room(bytes as usize) + BLOCK) as u64)
     }
 
     fn fits(&self, needed: u64) -> bool {
         self.live
             .back()
-            .is_some_and(|segment| segment.gap.start + self.last_double + needed <= segment.gap.end)
+            .is_some_and(|segment| segment.gap.start + self.last_guard + needed <= segment.gap.end)
     }
 
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let mut batch = self.salt.seal(self.next_batch, records, self.largest_doubled());
-        let room = batch.room();
-        let is_small = room <= LARGEST_DOUBLED;
-        let is_doubled = room <= self.largest_doubled();
-        if is_doubled {
-            batch.double();
-        }
-        let (room, needed) = (room as u64, batch.room() as u64);
+        let mut batch = self.salt.seal(self.next_batch, records, self.largest_guarded());
+        let (is_small, is_guarded) = (batch.room() <= LARGEST_SMALL, batch.room() <= self.largest_guarded());
+        let room = batch.room() as u64;
+        let guard = if is_small { BLOCK as u64 } else { u64::from(is_guarded) * room };
+        let needed = room + guard;
         let mut left_empty = 0;
         // An empty segment was started for this very batch, and grows to fit it.
         if !self.fits(needed) && self.live.back().is_none_or(|segment| segment.used > 0) {
             // Large batches and their doubles may leave most of each segment unused.
             left_empty =
-                self.live.back().filter(|_| is_doubled).map_or(0, |it| it.size.saturating_sub(it.used));
+                self.live.back().filter(|_| is_guarded).map_or(0, |it| it.size.saturating_sub(it.used));
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
@@ -224,7 +230,13 @@ impl Log {
             segment.size = segment.size.max(needed);
             segment.gap = 0..segment.size;
         }
-        let (began, is_in_front) = (Instant::now(), !self.last_was_in_front);
+        let is_in_front = !self.last_was_in_front;
+        if is_small {
+            batch.add_parity(is_in_front);
+        } else if is_guarded {
+            batch.double();
+        }
+        let began = Instant::now();
         let offset = if is_in_front { segment.gap.start } else { segment.gap.end - needed };
         file.save_runs(&batch.runs_from(offset))?;
         let (took, [before, last]) = (began.elapsed(), self.least_flushes);
@@ -240,10 +252,11 @@ impl Log {
             true => segment.gap.start += room,
             false => segment.gap.end -= room,
         }
-        (self.last_was_in_front, self.last_double) = (is_in_front, needed - room);
+        (self.last_was_in_front, self.last_guard) = (is_in_front, guard);
+        self.rests_on_parity = is_small && room > guard;
         segment.used += room;
         segment.note_entries(records);
-        (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_doubled);
+        (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_guarded);
         Ok(room + left_empty)
     }
 
@@ -328,7 +341,7 @@ impl Log {
                 (self.disk.create(&segment_name(segment.file))?, segment)
             }
         };
-        (self.writing, self.last_was_in_front, self.last_double) = (Some(file), false, 0);
+        (self.writing, self.last_was_in_front, self.last_guard) = (Some(file), false, 0);
         self.live.push_back(Segment { used: 0, first_batch: self.next_batch, highest_index: 0, ..segment });
         Ok(())
     }

@@ -18,6 +18,7 @@ mod deleting;
 mod disk;
 mod log;
 mod pages;
+mod parity;
 mod reader;
 mod recovery;
 mod retry;
@@ -77,6 +78,8 @@ const AHEAD_OF_LOG: u64 = 32 << 20;
 const MOST_GROWTH: u64 = 256 << 20;
 /// A smaller copy is written in less time than the further flushes for saving it as it arrives may take.
 const LARGE_COPY: u64 = 32 << 20;
+/// After this long with nothing to write, the last batch gets another after it, so that any damage to it is noticed.
+const LULL: Duration = Duration::from_secs(3);
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
@@ -274,6 +277,8 @@ pub struct Store {
     /// Bytes of records taken from the caller, and passed on to the writer.
     taken: u64,
     sent: u64,
+    /// Since when `sent` has been what it is, until the writer has been told of that lull.
+    last_sent: (u64, Option<Instant>),
     ticket: Ticket,
     /// What `durable` last said.
     reported: Cell<Ticket>,
@@ -340,6 +345,7 @@ impl Store {
             unsent: Vec::new(),
             taken: 0,
             sent: 0,
+            last_sent: (0, Some(Instant::now())),
             ticket: Ticket::default(),
             reported: Cell::default(),
             last_checkpoint: Instant::now(),
@@ -447,6 +453,15 @@ impl Store {
     /// Bytes handed over and not yet written.
     pub fn backlog(&self) -> u64 {
         self.taken - self.progress.written.load(Ordering::Relaxed)
+    }
+
+    /// Call it every second or more often.
+    pub fn note_time(&mut self, now: Instant) {
+        if self.last_sent.0 != self.sent {
+            self.last_sent = (self.sent, Some(now));
+        } else if self.last_sent.1.take_if(|since| now >= *since + LULL).is_some() {
+            self.send(Job::Lull);
+        }
     }
 
     /// Call it before `checkpoint_need`.

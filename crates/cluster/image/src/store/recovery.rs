@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,6 +15,7 @@ use super::batch::{Record, Salt};
 use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
 use super::log::{End, Log, SEGMENT_PREFIX, Segment, segment_name};
+use super::parity::{Mended, Search};
 use super::reader::Reader;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError};
 use crate::envelope::{self, Envelope};
@@ -134,8 +136,8 @@ pub fn read(
     after_checkpoint(&image)?;
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
     let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, extent, since: 0, chunks: Vec::new() };
-    let (mut next_batch, mut is_exposed) = (header.first_batch, false);
-    while let Some(Batch { records, is_doubled, .. }) = scan.batches.remove(&next_batch) {
+    let (mut next_batch, mut last_guard) = (header.first_batch, Guard::Double);
+    while let Some(Batch { records, guard, .. }) = scan.batches.remove(&next_batch) {
         if extent == Extent::BeforeIncrements && records.iter().any(|it| matches!(it, Record::Installed(_))) {
             break;
         }
@@ -146,7 +148,7 @@ pub fn read(
             Error::Unread(cause) => StoreError::Unread(cause),
             error => corrupt(disk, "", &format!("an increment in the log: {error}")),
         })?;
-        (next_batch, is_exposed) = (next_batch + 1, !is_doubled);
+        (next_batch, last_guard) = (next_batch + 1, guard);
     }
     let mut recovered = replay.recovered;
     if next_batch < header.next_batch {
@@ -155,7 +157,9 @@ pub fn read(
     }
     let missing = (next_batch < scan.begun.max(header.next_batch))
         .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
-    let (end, damage) = (End { next_batch, is_exposed }, scan.unreadable.or(missing));
+    let is_exposed = matches!(last_guard, Guard::None | Guard::Spent);
+    let end = End { next_batch, is_exposed, rests_on_parity: last_guard == Guard::Parity };
+    let damage = scan.unreadable.or(missing);
     Ok(Found { recovered, segments: scan.segments, end, damage, chain, left_over: checkpoint.left_over })
 }
 
@@ -216,8 +220,17 @@ impl Replay<'_> {
 struct Batch {
     records: Vec<Record>,
     body: Bytes,
-    /// Whether it was found twice.
-    is_doubled: bool,
+    guard: Guard,
+}
+
+/// What was found of a batch's parity or double.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Guard {
+    None,
+    Parity,
+    Double,
+    /// Its parity has mended the batch.
+    Spent,
 }
 
 /// A search of every block for batches, since there may be good ones after a damaged one.
@@ -254,7 +267,11 @@ impl<'a> Scan<'a> {
     fn add(&mut self, number: u64, batch: Batch) -> Result<(), StoreError> {
         match self.batches.get_mut(&number) {
             None => drop(self.batches.insert(number, batch)),
-            Some(first) if first.body == batch.body => first.is_doubled = true,
+            // A write that was torn, and then made again.
+            Some(first) if first.guard != Guard::Spent && batch.guard == Guard::Spent => {}
+            Some(first) if first.guard == Guard::Spent && batch.guard != Guard::Spent => *first = batch,
+            Some(first) if first.body == batch.body && batch.guard == Guard::Spent => {}
+            Some(first) if first.body == batch.body => first.guard = Guard::Double,
             Some(_) => {
                 return Err(corrupt(self.disk, "", &format!("the log has two batches numbered {number}")));
             }
@@ -280,26 +297,69 @@ impl<'a> Scan<'a> {
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
-        let mut end = 0;
+        let mut whole = Vec::new();
         for offset in (0..bytes.len()).step_by(BLOCK) {
             let batch = self.salt.unseal(&bytes[offset..]).filter(|(number, _)| *number >= self.first);
             let Some((number, body)) = batch else { continue };
             self.begun = self.begun.max(number);
             let Some(body) = body else { continue };
+            let blocks = offset / BLOCK..(offset + Salt::room(body.len())) / BLOCK;
+            whole.push(Placed { number, body: bytes.slice_ref(body), guard: Guard::None, blocks });
+        }
 
-            let records = Record::all_in(body, &bytes);
+        let search = Search { salt: self.salt, blocks: bytes.as_chunks().0, first: self.first };
+        let mut end = 0;
+        for Placed { number, body, guard, blocks } in with_parities(whole, &search) {
+            let records = Record::all_in(&body, &body);
             let records = records.map_err(|error| corrupt(self.disk, &name, &error.to_string()))?;
-            let (offset, room) = (offset as u64, Salt::room(body.len()) as u64);
-            segment.note_gap(std::mem::replace(&mut end, offset + room)..offset);
-            segment.used += room;
+            let [start, next] = [blocks.start, blocks.end].map(|block| (block * BLOCK) as u64);
+            segment.note_gap(end..start);
+            end = next.max(end);
+            segment.used += next - start;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
-            self.add(number, Batch { records, body: bytes.slice_ref(body), is_doubled: false })?;
+            self.begun = self.begun.max(number);
+            self.add(number, Batch { records, body, guard })?;
         }
         segment.note_gap(end..size);
         self.segments.push(segment);
         Ok(())
     }
+}
+
+/// A batch in a segment.
+struct Placed {
+    number: u64,
+    body: Bytes,
+    guard: Guard,
+    /// With its parity's, which must not be overwritten either.
+    blocks: Range<usize>,
+}
+
+/// Adds to a segment's whole batches their parities, and the batches that theirs can mend. All are in order.
+fn with_parities(mut whole: Vec<Placed>, search: &Search) -> Vec<Placed> {
+    let mut mended = Vec::new();
+    for next in 0..=whole.len() {
+        let (before, after) = whole.split_at_mut(next);
+        let mut gap = before.last().map_or(0, |it| it.blocks.end)
+            ..after.first().map_or(search.blocks.len(), |it| it.blocks.start);
+        // An earlier parity may lie just where a block of the next batch did not land.
+        let place = |Mended { number, body, blocks }| Placed { number, body, guard: Guard::Spent, blocks };
+        mended.extend(search.mend_within(gap.clone()).into_iter().map(place));
+        let is_guarded_by = |parity, it: &Placed| search.guards(parity, it.blocks.clone());
+        if let Some(last) = before.last_mut().filter(|it| !gap.is_empty() && is_guarded_by(gap.start, it)) {
+            gap.start += 1;
+            (last.guard, last.blocks.end) = (Guard::Parity, gap.start);
+        }
+        if let Some(first) = after.first_mut().filter(|it| !gap.is_empty() && is_guarded_by(gap.end - 1, it))
+        {
+            gap.end -= 1;
+            (first.guard, first.blocks.start) = (Guard::Parity, gap.end);
+        }
+    }
+    whole.extend(mended);
+    whole.sort_by_key(|it| it.blocks.start);
+    whole
 }
 
 /// Without its padding.

@@ -52,6 +52,8 @@ pub enum Job {
     Checkpoint(Mark, Box<Unsaved>),
     Install(Mark, Box<Unsaved>),
     SaveCopy(Outlet),
+    /// The last batch may stay the last for long.
+    Lull,
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
     Stop,
@@ -216,6 +218,10 @@ impl Writer {
                 Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
                 Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
                 Job::SaveCopy(outlet) => self.save_copy(outlet)?,
+                Job::Lull if self.log.rests_on_parity() => {
+                    self.disk.retries.until_done(|| self.log.write(&[]))?;
+                }
+                Job::Lull => {}
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {
                         self.end_checkpoint(background)?;

@@ -8,6 +8,7 @@ mod increments;
 mod mending;
 mod model;
 mod moved_pages;
+mod parity;
 mod read_errors;
 mod replication;
 mod room;

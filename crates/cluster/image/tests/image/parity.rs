@@ -1,0 +1,176 @@
+//! What a small batch of the log costs, and what its parity mends.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use image::store::{BLOCK, DirectWrites, Entry, Options, Store, StoreError, Writes};
+use rand::prelude::*;
+use tempfile::TempDir;
+
+use crate::store::{Machine, Running, entry};
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// Its batch has so many blocks.
+fn noise(index: u64, blocks: usize) -> Entry {
+    let mut bytes = vec![0; blocks * BLOCK - 1000];
+    StdRng::seed_from_u64(index).fill_bytes(&mut bytes);
+    Entry { index, term: 1, bytes: bytes.into() }
+}
+
+fn save(running: &mut Running, entry: &Entry) {
+    running.store.append(entry.clone());
+    running.sync().unwrap();
+}
+
+fn read(machine: &Machine) -> Files {
+    machine.files().into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+fn put_back(machine: &Machine, files: &Files) {
+    machine.files().into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    files.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+}
+
+fn put((file, offset): &(PathBuf, usize), bytes: &[u8]) {
+    OpenOptions::new().write(true).open(file).unwrap().write_all_at(bytes, *offset as u64).unwrap();
+}
+
+fn block_of<'a>(files: &'a Files, (file, offset): &(PathBuf, usize)) -> &'a [u8] {
+    files.get(file).and_then(|bytes| bytes.get(*offset..offset + BLOCK)).unwrap_or(&[0; BLOCK])
+}
+
+fn changed_blocks(before: &Files, after: &Files) -> Vec<(PathBuf, usize)> {
+    let all =
+        after.iter().flat_map(|(file, bytes)| (0..bytes.len() / BLOCK).map(|at| (file.clone(), at * BLOCK)));
+    all.filter(|place| block_of(before, place) != block_of(after, place)).collect()
+}
+
+/// A log whose last batch has so many blocks: its entries, and its files before and after that batch.
+fn log_ending_with(machine: &Machine, earlier: u64, blocks: usize) -> (Vec<Entry>, Files, Files) {
+    let (mut running, _) = machine.start();
+    let mut entries = Vec::from_iter((1..=earlier).map(|index| noise(index, 2)));
+    entries.iter().for_each(|entry| save(&mut running, entry));
+    let before = read(machine);
+    entries.push(noise(earlier + 1, blocks));
+    save(&mut running, &entries[earlier as usize]);
+    drop(running);
+    (entries, before, read(machine))
+}
+
+#[test]
+fn any_one_block_of_the_last_batch_may_be_damaged_or_never_land() {
+    // At either end of a segment, and alone in one.
+    for (earlier, blocks) in [(1, 1), (1, 2), (2, 2), (1, 5), (2, 5), (3, 17)] {
+        let machine = Machine::new();
+        let (entries, before, after) = log_ending_with(&machine, earlier, blocks);
+        let written = changed_blocks(&before, &after);
+        assert_eq!(written.len(), blocks + 1);
+        for place in &written {
+            for wrong in [block_of(&before, place), &[0x5a; BLOCK]] {
+                put_back(&machine, &after);
+                put(place, wrong);
+                assert!(machine.start().1.entries == entries, "{place:?} of {blocks} blocks");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_was_mended_outlasts_later_writes_and_restarts() {
+    for (earlier, bad) in [1, 2].into_iter().flat_map(|earlier| (0..4).map(move |bad| (earlier, bad))) {
+        let machine = Machine::new();
+        let (mut entries, before, after) = log_ending_with(&machine, earlier, 3);
+        put(&changed_blocks(&before, &after)[bad], &[0; BLOCK]);
+        for _ in 0..3 {
+            let (mut running, recovered) = machine.start();
+            assert!(recovered.entries == entries);
+            for _ in 0..3 {
+                entries.push(entry(entries.len() as u64 + 1, 100));
+                save(&mut running, &entries[entries.len() - 1]);
+            }
+        }
+    }
+}
+
+#[test]
+fn whichever_blocks_of_a_write_land_the_log_has_all_before_it_and_goes_on() {
+    for earlier in [1, 2] {
+        let machine = Machine::new();
+        let (entries, before, after) = log_ending_with(&machine, earlier, 3);
+        let written = changed_blocks(&before, &after);
+        for missing in 0..1u32 << written.len() {
+            put_back(&machine, &after);
+            let lost = written.iter().enumerate().filter(|(at, _)| missing >> at & 1 == 1);
+            lost.for_each(|(_, place)| put(place, block_of(&before, place)));
+            let (mut running, recovered) = machine.start();
+            let mut kept = entries[..entries.len() - usize::from(missing.count_ones() > 1)].to_vec();
+            assert!(recovered.entries == kept, "{missing:b}");
+
+            kept.push(Entry { term: 2, ..noise(kept.len() as u64 + 1, 3) });
+            save(&mut running, &kept[kept.len() - 1]);
+            drop(running);
+            assert!(machine.start().1.entries == kept, "{missing:b}");
+        }
+    }
+}
+
+#[test]
+fn after_a_lull_damage_to_all_of_the_last_batch_is_noticed() {
+    for restarts in [false, true] {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        save(&mut running, &entry(1, 100));
+        let before = read(&machine);
+        save(&mut running, &noise(2, 3));
+        let written = changed_blocks(&before, &read(&machine));
+        if restarts {
+            drop(running);
+            running = machine.start().0;
+        }
+        let now = Instant::now();
+        [now, now + Duration::from_secs(5)].into_iter().for_each(|at| running.store.note_time(at));
+        drop(running);
+        written.iter().for_each(|place| put(place, &[0; BLOCK]));
+        assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
+    }
+}
+
+/// Counts all but the zeros with which segments are filled.
+struct Counting(Arc<AtomicUsize>, DirectWrites);
+
+impl Writes for Counting {
+    fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if bytes.iter().any(|byte| *byte != 0) {
+            self.0.fetch_add(bytes.len().div_ceil(BLOCK), Ordering::Relaxed);
+        }
+        self.1.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &File) -> std::io::Result<()> {
+        self.1.sync(file)
+    }
+}
+
+#[test]
+fn a_small_batch_takes_one_block_more_than_its_own() {
+    let (folder, blocks) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counter = Arc::clone(&blocks);
+    let device = move || Box::new(Counting(Arc::clone(&counter), DirectWrites::default())) as _;
+    let options = Options { device: Some(Arc::new(device)), ..Options::default() };
+    let (mut store, _) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
+    for (index, size) in (1..).zip([1, 2, 5, 40, 64]) {
+        blocks.store(0, Ordering::Relaxed);
+        store.append(noise(index, size));
+        let ticket = store.sync();
+        while store.durable().unwrap() < ticket {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert_eq!(blocks.load(Ordering::Relaxed), size + 1);
+    }
+}
