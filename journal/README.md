@@ -68,6 +68,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
 - [How fast to write a checkpoint](checkpoint-pace.md). Eight times as fast as the log grows, and not at all for an image that is only growing.
 - [Checkpoints of what changed](incremental-checkpoints.md). Each page knows which of its lines have changed, and a checkpoint adds those to a chain of files.
+- [The lines that changed since any moment](changed-lines.md). A page remembers its last three changes, and every export has only those lines.
 - [Applying epochs in batches](batched-apply.md). Five times a second, just after an acknowledgement, with records fetched ahead.
 - [One log for each replica, not one for the node](one-log-each.md). Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.
 - [From the cut to the client](commit-path.md). Send each epoch at once to one backup and in batches to the other, and let backups flush without a second thread.

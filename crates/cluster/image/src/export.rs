@@ -1,8 +1,8 @@
 //! Everything that changed after some index, as a stream of chunks.
 //!
 //! An export reads a copy-on-write view, so it is of one instant and always ends, however fast the
-//! program writes. It names every object and record in order, with contents only where they changed;
-//! the receiver deletes what is not named. So nothing needs to remember what was deleted.
+//! program writes. It names every object and record in order, with contents only where they changed,
+//! which in memory is by [lines](crate::changes); the receiver deletes what is not named. So nothing needs to remember what was deleted.
 
 use std::sync::Arc;
 
@@ -121,8 +121,8 @@ pub struct Export {
     files: FilesExport,
     failure: Option<Error>,
     basis: Basis,
-    /// Whether pages are cut down to the lines that changed.
-    in_lines: bool,
+    /// Whether pages of files are there though they have not changed, as in a checkpoint.
+    has_all_files: bool,
     index: u64,
     blobs: Vec<ContentHash>,
     /// The object under way, and its next page.
@@ -141,7 +141,7 @@ impl Export {
             files: FilesExport::new(files),
             failure: None,
             basis: Basis { since, resumed: None },
-            in_lines: false,
+            has_all_files: false,
             index,
             position: None,
             previous_checksum: 0,
@@ -236,13 +236,13 @@ impl Export {
 
     /// The same state, with what has not changed too. No chunk may have been taken.
     pub(crate) fn whole(self) -> Self {
-        Self { basis: Basis::NONE, in_lines: false, ..self }
+        Self { basis: Basis::NONE, ..self }
     }
 
     /// The same state, as what changed after the horizon that the image had when this was taken, but with all
     /// of its files. No chunk may have been taken.
     pub(crate) fn in_lines(self, horizon: u64) -> Self {
-        Self { basis: Basis { since: horizon, resumed: None }, in_lines: true, ..self }
+        Self { basis: Basis { since: horizon, resumed: None }, has_all_files: true, ..self }
     }
 
     /// About what a checkpoint of it takes if it is [`in_lines`](Self::in_lines). It looks at each page's stamp.
@@ -277,7 +277,7 @@ impl Export {
                 Item::UnchangedRecord { key }
             });
         } else {
-            let basis = if self.in_lines { Basis::NONE } else { self.basis };
+            let basis = if self.has_all_files { Basis::NONE } else { self.basis };
             let stepped = self.files.step(basis, |item| chunk.push(Item::OfFile(item)));
             return stepped.map_err(|error| self.failure = Some(error)).unwrap_or(false);
         }
@@ -297,7 +297,7 @@ impl Export {
         }
         let end = start + STEP_PAGES;
         let since = self.basis.through(Reach::Memory(object, end - 1));
-        chunk.pages(entry.get(), start..end, (since, self.in_lines), &self.relatives);
+        chunk.pages(entry.get(), start..end, since, &self.relatives);
         if end == first + GRANULE_PAGES {
             self.relatives.remember(object, first, entry.remove().table());
         }
@@ -343,13 +343,7 @@ struct Chunk {
 
 impl Chunk {
     /// Adds some pages of a granule, as far as they changed.
-    fn pages(
-        &mut self,
-        granule: &Granule,
-        pages: Pages,
-        (since, in_lines): (u64, bool),
-        relatives: &Relatives,
-    ) {
+    fn pages(&mut self, granule: &Granule, pages: Pages, since: u64, relatives: &Relatives) {
         let (mut wholes, mut parts) = (Vec::new(), Vec::new());
         for page in pages {
             let at = (page % GRANULE_PAGES) as usize;
@@ -360,7 +354,7 @@ impl Chunk {
             if granule.changed(at) <= since {
                 continue;
             }
-            let lines = if in_lines { granule.lines_changed(at, since) } else { Lines::ALL };
+            let lines = granule.lines_changed(at, since);
             match relatives.first_holder(page, frame) {
                 holder @ Some(_) => self.extend_run(page..page + 1, holder),
                 None if lines != Lines::ALL => parts.push((page, &**frame, lines)),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::arena::{Arena, Frame, Home, Writers};
+use crate::changes::Changes;
 use crate::diff::Runs;
 use crate::lines::{Lines, prefetch};
 use crate::{Page, ZERO_PAGE};
@@ -18,9 +19,7 @@ use crate::{Page, ZERO_PAGE};
 struct Entry {
     /// A page without one is all zeros.
     frame: Option<Arc<Frame>>,
-    changed: u64,
-    /// If it has changed after the arena's [horizon](Arena::horizon), then only in these.
-    lines: Lines,
+    changes: Changes,
 }
 
 #[derive(Default)]
@@ -148,15 +147,15 @@ impl Granule {
 
     /// An image at a lower index than this may have other bytes in the page.
     pub fn changed(&self, page: usize) -> u64 {
-        self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
+        self.table.entries.get(page).map_or(0, |entry| entry.changes.latest()).max(self.placed)
     }
 
-    /// Where the page may differ from what it was at `since`, which must not be before the horizon.
+    /// Where the page may differ from what it was at `since`, or at any later index.
     pub fn lines_changed(&self, page: usize, since: u64) -> Lines {
         match self.table.entries.get(page) {
             _ if self.placed > since => Lines::ALL,
-            Some(entry) if entry.changed > since => entry.lines,
-            _ => Lines::default(),
+            Some(entry) => entry.changes.since(since),
+            None => Lines::NONE,
         }
     }
 
@@ -167,8 +166,7 @@ impl Granule {
     }
 
     pub fn stamp(&mut self, page: usize, stamp: u64) {
-        let entry = self.table_mut().entry(page);
-        (entry.changed, entry.lines) = (stamp, Lines::ALL);
+        self.table_mut().entry(page).changes = Changes::of_whole_page(stamp);
     }
 
     /// Returns the frame that the page had. The home is left as it is.
@@ -176,7 +174,7 @@ impl Granule {
         let live = self.role == Role::Live;
         frame.iter().filter(|_| live).for_each(|frame| frame.charge());
         self.at_home += u16::from(self.is_at_home(page, frame.as_deref()));
-        let old = self.table_mut().replace(page, Entry { frame, changed: stamp, lines: Lines::ALL });
+        let old = self.table_mut().replace(page, Entry { frame, changes: Changes::of_whole_page(stamp) });
         self.at_home -= u16::from(self.is_at_home(page, old.as_deref()));
         old.iter().filter(|_| live).for_each(|frame| frame.discharge());
         old
@@ -184,28 +182,28 @@ impl Granule {
 
     /// Gives the page a frame of its own, at home if there is room for one, and returns it.
     pub fn own(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64) -> &mut Frame {
-        self.own_for(arena, page, stamp, Lines::ALL)
+        self.own_for(arena, page, Changes::of_whole_page(stamp))
     }
 
-    /// Cheaper for the next checkpoint than a write to the page's [`own`](Self::own) frame.
+    /// Cheaper for later exports than a write to the page's [`own`](Self::own) frame.
     pub fn patch(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, runs: Runs) {
         let at_home = self.home.as_ref().map(|home| home.place(page));
         let entry = self.table_mut().entry(page);
-        let lines = match entry.frame {
-            None => Lines::ALL,
-            Some(_) if entry.changed > arena.horizon() => entry.lines | Lines::of(runs),
-            Some(_) => Lines::of(runs),
-        };
+        match entry.frame {
+            None => entry.changes = Changes::of_whole_page(stamp),
+            Some(_) => entry.changes.note(stamp, Lines::of(runs), arena.horizons()),
+        }
         match entry.frame.as_mut().and_then(Arc::get_mut).filter(|frame| Some(frame.place()) == at_home) {
-            Some(frame) => {
-                frame.patch(runs);
-                (entry.changed, entry.lines) = (stamp, lines);
+            Some(frame) => frame.patch(runs),
+            None => {
+                let changes = entry.changes;
+                self.own_for(arena, page, changes).patch(runs)
             }
-            None => self.own_for(arena, page, stamp, lines).patch(runs),
         }
     }
 
-    fn own_for(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, lines: Lines) -> &mut Frame {
+    fn own_for(&mut self, arena: &Arc<Arena>, page: usize, changes: Changes) -> &mut Frame {
+        let stamp = changes.latest();
         if self.home.is_none() && self.role == Role::Live {
             self.home = Home::new(arena);
         }
@@ -222,7 +220,7 @@ impl Granule {
             self.set(page, Some(Arc::new(frame)), stamp);
         }
         let entry = self.table_mut().entry(page);
-        (entry.changed, entry.lines) = (stamp, lines);
+        entry.changes = changes;
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
     }
 

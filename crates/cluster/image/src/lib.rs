@@ -10,6 +10,7 @@
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
 //! - `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
+//! - `lines`, `changes`: which parts of a page have changed since any index, so that an export has only those.
 //! - `open`, `diff`, `page_diff`, `epoch`, `packing`, `patching`, `undo`: what changed, how it travels and is applied,
 //!   and how it is taken back.
 //! - `files`: the second kind of object, whose pages live on disk.
@@ -19,6 +20,7 @@ mod arena;
 mod bitmap;
 mod blobs;
 pub mod bundle;
+mod changes;
 mod checksum;
 mod contents;
 mod cores;

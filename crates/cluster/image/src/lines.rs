@@ -1,4 +1,4 @@
-//! Which of a page's 64-byte lines have changed, so that a checkpoint can leave out the others.
+//! A set of a page's 64-byte lines.
 
 use std::ops::{BitOr, Range};
 
@@ -23,6 +23,7 @@ pub struct Lines(u64);
 
 impl Lines {
     pub const ALL: Self = Self(u64::MAX);
+    pub const NONE: Self = Self(0);
 
     /// Those that the runs touch, which must fit a page.
     pub fn of(runs: Runs) -> Self {
@@ -31,6 +32,10 @@ impl Lines {
             u64::MAX << first & u64::MAX >> (63 - last)
         };
         Self(runs.iter().filter(|(_, bytes)| !bytes.is_empty()).map(touched).fold(0, BitOr::bitor))
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 
     pub fn bytes(self) -> u64 {

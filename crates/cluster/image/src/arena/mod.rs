@@ -64,7 +64,8 @@ pub struct Arena {
     base: *mut u8,
     ledger: Mutex<Ledger>,
     charged_frames: AtomicU64,
-    horizon: AtomicU64,
+    /// The indexes of the image's last checkpoint or import, and of the last point that the archive took from it.
+    horizons: [AtomicU64; 2],
 }
 
 // SAFETY: `base` is a mapping that the arena owns, and `Frame` says who may touch which of its pages.
@@ -126,8 +127,8 @@ impl Arena {
         let (access, sharing) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: a new mapping, at an address of the host's choosing.
         let base = unsafe { rustix::mm::mmap(ptr::null_mut(), SIZE as usize, access, sharing, &file, 0)? };
-        let (ledger, charged_frames, horizon) = Default::default();
-        let arena = Self { file, base: base.cast(), ledger, charged_frames, horizon };
+        let (ledger, charged_frames, horizons) = Default::default();
+        let arena = Self { file, base: base.cast(), ledger, charged_frames, horizons };
         for advice in [Advice::LinuxDontDump, Advice::LinuxDontFork] {
             // SAFETY: this advice changes no contents.
             unsafe { rustix::mm::madvise(base, SIZE as usize, advice)? };
@@ -177,13 +178,17 @@ impl Arena {
         self.charged_frames.load(Ordering::Relaxed)
     }
 
-    /// The index of the image's last checkpoint or import. Pages know which lines have changed after that.
+    pub fn horizons(&self) -> crate::changes::Horizons {
+        self.horizons.each_ref().map(|horizon| horizon.load(Ordering::Relaxed))
+    }
+
+    /// The index of the image's last checkpoint or import.
     pub fn horizon(&self) -> u64 {
-        self.horizon.load(Ordering::Relaxed)
+        self.horizons()[0]
     }
 
     pub fn set_horizon(&self, index: u64) {
-        self.horizon.store(index, Ordering::Relaxed);
+        self.horizons[0].store(index, Ordering::Relaxed);
     }
 
     /// Drops something large on the background thread.

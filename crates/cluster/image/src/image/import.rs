@@ -243,6 +243,7 @@ impl Import {
             (Item::Patch { page, runs }, Some(object))
                 if ALL_PAGES.contains(&page) && runs.fit(PAGE as usize) =>
             {
+                self.reach = self.reach.max(Some(Reach::Memory(object, page)));
                 contents.patch(object, page, runs)
             }
             (Item::Record { key, value }, _) => {

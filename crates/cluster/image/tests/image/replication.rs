@@ -135,6 +135,7 @@ fn a_copy_that_keeps_losing_its_source_ends_with_the_last_ones_state() {
         let mut go_on = |primary: &mut Primary, since| {
             for _ in 0..random.random_range(1..20) {
                 primary.scribble();
+                primary.poke();
                 primary.epoch();
             }
             primary.image.settle(u64::MAX);
@@ -162,6 +163,37 @@ fn a_copy_that_keeps_losing_its_source_ends_with_the_last_ones_state() {
         }
         assert!(receiver.index() > since);
     }
+}
+
+#[test]
+fn an_increment_since_any_index_has_about_the_lines_that_changed_and_so_has_one_from_its_receiver() {
+    let (object, mut random) = (ObjectId(1), StdRng::seed_from_u64(0));
+    let (mut source, mut heap) = (Image::new().unwrap(), vec![0; 4 << 20]);
+    let [mut early, mut late] = [(); 2].map(|()| Image::new().unwrap());
+    random.fill_bytes(&mut heap);
+    source.create(object).unwrap();
+    source.write(object, 0, &heap).unwrap();
+    for index in 1..=3000 {
+        let at = random.random_range(0..heap.len() / 256) * 256;
+        random.fill_bytes(&mut heap[at..at + 256]);
+        let (pages, _) = heap.as_chunks::<{ PAGE as usize }>();
+        source.ship(object, at as u64, &pages[at / PAGE as usize]).unwrap();
+        source.cut(index);
+        source.settle(index);
+        if index == 2000 {
+            [&mut early, &mut late].into_iter().for_each(|image| copy(source.export(0), image));
+        }
+    }
+    let catch_up = |from: &Image, image: &mut Image| {
+        let sent: usize = from.export(2000).map(|chunk| chunk.len()).sum();
+        assert!(sent < 1000 * 256 * 3 / 2, "{sent} bytes for 1,000 writes of 256");
+        copy(from.export(2000), image);
+        let mut held = vec![0; heap.len()];
+        image.read(object, 0, &mut held).unwrap();
+        assert!(held == heap);
+    };
+    catch_up(&source, &mut early);
+    catch_up(&early, &mut late);
 }
 
 #[test]
