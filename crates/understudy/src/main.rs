@@ -61,6 +61,7 @@ mod unpack;
 mod update;
 mod variables;
 mod web;
+mod why;
 
 use std::alloc::System;
 use std::path::PathBuf;
@@ -127,6 +128,7 @@ enum Command {
     #[command(visible_alias = "ps")]
     Status(status::Arguments),
     Top(top::Arguments),
+    Why(why::Arguments),
     Events(events::Arguments),
     Web(web::Arguments),
     Logs(logs::Arguments),
@@ -226,6 +228,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Apply(arguments) => apply::main(&home()?, arguments),
         Command::Spec(arguments) => spec::main(&home()?, arguments),
         Command::Status(arguments) => status::main(&home()?, arguments),
+        Command::Why(arguments) => why::main(&home()?, arguments),
         Command::Top(arguments) => top::main(&home()?, arguments),
         Command::Events(arguments) => events::main(&home()?, arguments),
         Command::Web(arguments) => web::main(&home()?, arguments),

@@ -17,10 +17,14 @@ use crate::selector::Selector;
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-const HEADING: [&str; 12] = [
+const HEADING: [&str; 16] = [
     "NAME",
     "STATE",
     "PRIMARY",
+    "WAIT P50",
+    "WAIT P99",
+    "OLDEST",
+    "CAUSE",
     "PACKETS/S",
     "EPOCHS/S",
     "SHIPPED/S",
@@ -36,6 +40,9 @@ const HEADING: [&str; 12] = [
 #[derive(clap::Args)]
 #[command(after_help = "\
 Columns:
+  WAIT        how long its clients have waited for their answers, over the last 10 s
+  OLDEST      the age of the oldest request that has no answer yet
+  CAUSE       what the slowest have mostly waited for: see `understudy why`
   SHIPPED/S   the size of its epochs, which each backup is sent
   HOLD        how long its output waits to be committed
   PAUSED      the share of the time for which cuts stop its program
@@ -43,7 +50,7 @@ Columns:
   CPU         its primary and its program, as a share of one core
 
 Example:
-  understudy top --sort hold")]
+  understudy top --sort wait")]
 pub struct Arguments {
     #[arg(long, value_enum, default_value = "shipped")]
     sort: Order,
@@ -58,6 +65,7 @@ pub struct Arguments {
 enum Order {
     Shipped,
     Packets,
+    Wait,
     Hold,
     Cpu,
     Memory,
@@ -91,6 +99,7 @@ fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order
         match order {
             Order::Shipped => activity.bytes_per_second,
             Order::Packets => activity.packets_per_second,
+            Order::Wait => activity.wait_p99.unwrap_or(0.0).max(activity.oldest.unwrap_or(0.0)),
             Order::Hold => activity.hold_p99.unwrap_or(0.0),
             Order::Cpu => activity.cores,
             Order::Memory => service.status.memory as f64,
@@ -110,7 +119,7 @@ fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order
     Ok(format!("{summary}\n\n{}", table(HEADING, services.into_iter().map(row))?))
 }
 
-fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 12] {
+fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 16] {
     let show = |format: fn(Activity) -> String| cell(activity.map(format));
     let milliseconds = |seconds: Option<f64>| cell(seconds.map(|seconds| format!("{:.1} ms", seconds * 1e3)));
     [
@@ -122,6 +131,10 @@ fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 12
             if status.throttled.is_some() { ", throttled" } else { "" }
         ),
         cell(status.primary),
+        milliseconds(activity.and_then(|it| it.wait_p50)),
+        milliseconds(activity.and_then(|it| it.wait_p99)),
+        milliseconds(activity.and_then(|it| it.oldest)),
+        cell(activity.and_then(|it| it.wait_cause).map(model::Cause::name)),
         show(|it| format!("{:.0}", it.packets_per_second)),
         show(|it| format!("{:.0}", it.epochs_per_second)),
         show(|it| ByteSize(it.bytes_per_second as u64).to_string()),

@@ -61,6 +61,17 @@ pub struct Activity {
     pub epochs_per_second: f64,
     /// What goes to each backup.
     pub bytes_per_second: f64,
+    /// How long clients have lately waited for their answers, in seconds. `None` if none has had one.
+    #[serde(default)]
+    pub wait_p50: Option<f64>,
+    #[serde(default)]
+    pub wait_p99: Option<f64>,
+    /// What the slowest of them have mostly waited for.
+    #[serde(default)]
+    pub wait_cause: Option<model::Cause>,
+    /// The age of the oldest request that has no answer yet.
+    #[serde(default)]
+    pub oldest: Option<f64>,
     /// How long output waited for its epoch to commit, in seconds. `None` if there was none.
     pub hold_p50: Option<f64>,
     pub hold_p99: Option<f64>,
@@ -86,7 +97,14 @@ impl Activity {
         let seconds = later.age.checked_sub(earlier.age).filter(|span| !span.is_zero())?.as_secs_f64();
         let rate = |count: fn(&Counters) -> u64| count(later).saturating_sub(count(earlier)) as f64 / seconds;
         let hold = later.hold.since(&earlier.hold);
+        let waits = later.waits.as_deref();
+        let (recent, waiting) = (waits.and_then(|it| it.current()), waits.and_then(|it| it.waiting.as_ref()));
+        let both = recent.map(|it| &it.slowest).into_iter().chain(waiting.map(|it| &it.oldest));
         Some(Self {
+            wait_p50: recent.map(|it| it.p50.as_secs_f64()),
+            wait_p99: recent.map(|it| it.p99.as_secs_f64()),
+            wait_cause: both.max_by_key(|it| it.whole()).map(|it| it.main_cause()),
+            oldest: waiting.map(|it| it.oldest.whole().as_secs_f64()),
             packets_per_second: rate(|it| it.packets_in + it.packets_out),
             epochs_per_second: rate(|it| it.epochs),
             bytes_per_second: rate(|it| it.epoch_bytes),

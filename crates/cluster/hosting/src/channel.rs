@@ -106,6 +106,8 @@ pub enum Order {
     FirstFiles {
         are_on_disk: bool,
     },
+    /// Comes with the `cpu.stat` of the control group that holds the service to its `--cpus`.
+    CpuLimit,
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.

@@ -21,6 +21,7 @@ struct Times {
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
     idle_percent: AtomicU64,
+    stolen_percent: AtomicU64,
     giving_way_until: AtomicU64,
 }
 
@@ -94,6 +95,15 @@ impl SharedTimes {
 
     pub fn set_idle_share(self, share: f64) {
         self.times.idle_percent.store((share * 100.0) as u64, Ordering::Relaxed);
+    }
+
+    /// Of the time that those cores have lately wanted to run, the part that the machine's host has withheld.
+    pub fn stolen_share(self) -> f64 {
+        self.times.stolen_percent.load(Ordering::Relaxed).min(100) as f64 / 100.0
+    }
+
+    pub fn set_stolen_share(self, share: f64) {
+        self.times.stolen_percent.store((share * 100.0) as u64, Ordering::Relaxed);
     }
 
     /// Until when some heavy replica is taken to keep to its half of the cores.

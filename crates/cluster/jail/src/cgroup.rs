@@ -159,6 +159,11 @@ impl Cgroup {
         self.0.iter().map(|(path, version)| path.join(file(*version))).collect()
     }
 
+    /// The file that says how long its limit on processor time has stopped it. Ask only once it has one.
+    pub fn cpu_statistics(&self) -> io::Result<File> {
+        File::open(self.0[self.0.len() - 1].0.join("cpu.stat"))
+    }
+
     /// Whether Linux has killed one of its processes for want of memory.
     pub fn ran_out_of_memory(&self) -> bool {
         self.has_memory_event("oom_kill ")

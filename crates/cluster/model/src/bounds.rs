@@ -174,6 +174,7 @@ impl Bounded for Counters {
             copied_bytes,
             pause,
             hold,
+            waits,
             age: _,
             cpu: _,
         } = self;
@@ -185,12 +186,13 @@ impl Bounded for Counters {
         [epoch_bytes, copied_bytes].into_iter().for_each(|total| cuts.at_most(total, MOST_FIGURE << 12));
         [memory_limit, file_limit].into_iter().for_each(|limit| *limit = MOST_FIGURE.min(*limit));
         [pause, hold].into_iter().for_each(|timings| timings.bound(cuts));
+        waits.iter_mut().for_each(|waits| waits.bound(cuts));
     }
 }
 
 impl Bounded for Usage {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { memory_bytes, rejected, replicas, cores: _ } = self;
+        let Self { memory_bytes, rejected, replicas, cores: _, times_requests: _ } = self;
         [memory_bytes, rejected].into_iter().for_each(|figure| cuts.figure(figure));
         cuts.list(replicas, MOST_REPLICAS);
         replicas.iter_mut().for_each(|(_, counters)| counters.bound(cuts));

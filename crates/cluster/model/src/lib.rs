@@ -19,6 +19,7 @@ mod spec;
 mod standing;
 mod timings;
 mod trust;
+mod waits;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
@@ -40,3 +41,4 @@ pub use spec::{
 pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;
 pub use trust::Trust;
+pub use waits::{Awaited, Breakdown, ByCause, ByStage, Cause, Recent, Stage, Waiting, Waits};

@@ -268,6 +268,9 @@ pub struct Counters {
     pub pause: Timings,
     /// From the cut of an epoch with output to its release.
     pub hold: Timings,
+    /// Only of a primary that has had requests.
+    #[serde(default)]
+    pub waits: Option<Box<crate::Waits>>,
     /// Epochs that are cut and not committed.
     pub uncommitted_bytes: u64,
     /// How far the slowest backup is behind, in log entries.
@@ -298,6 +301,9 @@ pub struct Usage {
     pub rejected: u64,
     /// At most about a second old.
     pub replicas: Vec<(ServiceId, Counters)>,
+    /// Whether its release fills in [`Counters::waits`].
+    #[serde(default)]
+    pub times_requests: bool,
 }
 
 /// A reading, with the time since 1970 at which it was taken.

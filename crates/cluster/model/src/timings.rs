@@ -21,9 +21,14 @@ pub struct Timings {
 
 impl Timings {
     pub fn add(&mut self, span: Duration) {
-        self.count += 1;
-        self.total += span;
-        self.buckets[BOUNDS_MICROS.partition_point(|bound| Duration::from_micros(*bound) < span)] += 1;
+        self.add_times(span, 1);
+    }
+
+    pub fn add_times(&mut self, span: Duration, times: u32) {
+        self.count += u64::from(times);
+        self.total += span * times;
+        let bucket = BOUNDS_MICROS.partition_point(|bound| Duration::from_micros(*bound) < span);
+        self.buckets[bucket] += u64::from(times);
     }
 
     /// Each bucket's upper bound in seconds, and how many spans fell into it.

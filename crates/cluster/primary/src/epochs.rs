@@ -83,7 +83,9 @@ impl<S: Sandbox> Primary<S> {
         debug_assert!(self.ingress.may_cut(), "a successor would take this epoch for the end of the hold");
         debug_assert!(index > self.uncommitted.back().map_or(self.committed_index, |it| it.index));
         let open = self.open();
+        self.hear_progress(began);
         let (mut cut, is_reported) = self.cut_with_records(began, index)?;
+        self.waits.note_cut(index, cut.ended);
         if cut.differences > 0 {
             tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");
             counters.differences += cut.differences;
@@ -161,6 +163,7 @@ impl<S: Sandbox> Primary<S> {
         self.committed_index = index;
         self.sandbox.settle(index);
         self.budget.note_commit(now, index);
+        self.waits.note_commit(now, index);
         while let Some(epoch) = self.uncommitted.pop_front_if(|epoch| epoch.index <= index) {
             self.sandbox.tell(Order::Released(epoch.mark));
             if epoch.has_packets {
@@ -180,7 +183,9 @@ impl<S: Sandbox> Primary<S> {
 
     /// See [`budget::Budget::review`].
     pub fn standing(&mut self, now: Moment, queued: impl FnOnce() -> Duration) -> Standing {
-        self.budget.review(now, queued)
+        let standing = self.budget.review(now, queued);
+        let is_limited = standing.is_overloaded && self.is_at_own_limit();
+        Standing { is_limited, is_overloaded: standing.is_overloaded && !is_limited, ..standing }
     }
 
     /// See [`budget::Budget::serving_time`].

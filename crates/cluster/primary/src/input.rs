@@ -66,9 +66,13 @@ impl<S: Sandbox> Primary<S> {
         }
     }
 
-    pub(crate) fn deliver(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+    pub(crate) fn deliver(&mut self, now: Moment, packet: &[u8], mut journey: Journey) {
         self.hear(packet, journey.realm);
-        match Headers::of(packet) {
+        let headers = Headers::of(packet);
+        if self.sandbox.times_requests() && headers.is_some_and(|it| it.tcp.is_none_or(|it| it.has_data())) {
+            journey.timed = self.waits.pick(now, &journey);
+        }
+        match headers {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)
             }

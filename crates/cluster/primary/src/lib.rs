@@ -37,6 +37,7 @@ mod tests;
 mod timers;
 mod turn;
 mod updates;
+mod waits;
 
 use std::collections::VecDeque;
 
@@ -60,6 +61,8 @@ use self::scrub::ScrubPace;
 pub use self::timers::Timer;
 pub use self::turn::turn;
 pub use self::updates::Revision;
+use self::waits::Waits;
+pub use self::waits::{Contention, Felt};
 
 pub struct Primary<S: Sandbox> {
     service: ServiceId,
@@ -76,6 +79,7 @@ pub struct Primary<S: Sandbox> {
     has_input: bool,
     /// How many of the program's packets this primary has refused.
     forbidden: u64,
+    waits: Waits,
 
     budget: Budget,
     /// The latest plan, when it was made, and whether the program was busy then.

@@ -84,6 +84,7 @@ impl<S: Sandbox> Primary<S> {
             has_input_left: false,
             has_input: false,
             forbidden: 0,
+            waits: crate::Waits::new(began),
             plan: Default::default(),
             planned_at: now,
             budget,

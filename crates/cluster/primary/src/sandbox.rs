@@ -8,7 +8,7 @@ use bytes::Bytes;
 use model::{Exit, ServiceSpec};
 use operations::health::{Examination, Finding};
 use operations::{Event, Listing, Request};
-use state::{ContentHash, Journey, Moment, RecordSink, RecordSource, StateVersion};
+use state::{ContentHash, Journey, Moment, Progress, RecordSink, RecordSource, RequestNumber, StateVersion};
 
 /// Whether the program has started. An error is its own fault, such as a missing executable, and is recorded.
 pub type Launch = Result<(), String>;
@@ -99,6 +99,18 @@ pub trait Sandbox {
         std::iter::empty()
     }
 
+    /// Whether it tells of the packets that are [timed](Journey::timed).
+    fn times_requests(&self) -> bool {
+        false
+    }
+
+    /// What has become of those, and when. Once a cut is prepared, that includes each write in its epoch.
+    fn take_progress(&mut self, _hear: impl FnMut(RequestNumber, Progress, Moment)) {}
+
+    fn take_awaited(&mut self) -> Option<model::Awaited> {
+        None
+    }
+
     /// The bytes that one pass of the scrub compares, if there is anything to scrub.
     fn scrub_cost(&self) -> Option<u64> {
         None
@@ -153,6 +165,8 @@ pub enum Order {
     /// Its answer is an [`Event`] of a later cut. The kernel carries out each operation's id only once.
     Operate(Request),
     Examine(Examination),
+    /// May be answered in [`Sandbox::take_awaited`].
+    Look(state::Look),
     /// The packets of the cut with this [`Cut::mark`], and of every earlier one, have left.
     Released(u64),
     /// Whether no output can reach the outside. Peers' silence doesn't count against them meanwhile.

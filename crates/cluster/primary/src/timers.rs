@@ -24,11 +24,21 @@ pub enum Timer {
     Grace,
     /// A check, or a look at the program's clients.
     Health,
+    /// A window of [clients' waits](crate::Felt) ends, in which some request may still be waiting.
+    Waits,
 }
 
 impl Timer {
-    pub const ALL: [Self; 7] =
-        [Self::Pacing, Self::Ingress, Self::FollowUp, Self::Scrub, Self::Restart, Self::Grace, Self::Health];
+    pub const ALL: [Self; 8] = [
+        Self::Pacing,
+        Self::Ingress,
+        Self::FollowUp,
+        Self::Scrub,
+        Self::Restart,
+        Self::Grace,
+        Self::Health,
+        Self::Waits,
+    ];
 }
 
 impl<S: Sandbox> Primary<S> {
@@ -63,6 +73,7 @@ impl<S: Sandbox> Primary<S> {
                 }
                 _ => None,
             },
+            Timer::Waits => self.waits.deadline(),
             Timer::Health => {
                 self.ledger.health.deadline().filter(|_| self.sandbox.has_program() && !self.is_paused)
             }

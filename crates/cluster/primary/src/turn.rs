@@ -13,6 +13,7 @@ use crate::{Host, Order, Parts, Primary, Received, Sandbox};
 /// Does all that is due, after the host has given the replica whatever its peers and its disk had to say. Returns how
 /// the replica then stands.
 pub fn turn(host: &mut impl Host, now: Moment) -> Result<Status> {
+    host.parts().primary.into_iter().for_each(|it| it.note_waking(now));
     relaunch_if_due(host)?;
     // The replay goes before a stop too, or the program would never see what clients had sent.
     let awaited_replay = awaits_replay(host);
@@ -101,6 +102,9 @@ fn take_input(host: &mut impl Host) -> Result<()> {
     }
     if let Some(primary) = primary {
         primary.has_input_left = has_more;
+        if !has_more {
+            primary.waits.note_drained(arrived);
+        }
         primary.budget.note_intake(arrived);
     }
     host.act()

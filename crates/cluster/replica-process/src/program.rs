@@ -13,7 +13,7 @@ use operations::health::Finding;
 use operations::{FileUpdate, Listing};
 use primary::{Cut, DiskUse, Launch, Order, Output, Purpose, Run, Woken};
 use sandbox::{Attention, EmptySandbox, ExitStatus, NotStarted, Round, Sandbox, Setup};
-use state::{ContentHash, Format, Journey, Moment, StateVersion};
+use state::{ContentHash, Format, Journey, Moment, Progress, RequestNumber, StateVersion};
 
 use crate::clock::Clock;
 
@@ -195,6 +195,7 @@ impl primary::Sandbox for Program {
         match order {
             Order::Operate(request) => sandbox.operate(request),
             Order::Examine(examination) => sandbox.examine(examination),
+            Order::Look(look) => sandbox.look(look),
             Order::Released(mark) => sandbox.released(sandbox::Mark(mark)),
             Order::CutOff(is_cut_off) => sandbox.set_cut_off(is_cut_off),
             Order::ResetConnections => sandbox.reset_connections(),
@@ -290,6 +291,20 @@ impl primary::Sandbox for Program {
 
     fn take_findings(&mut self) -> impl Iterator<Item = Finding> + use<> {
         self.expect_running().take_findings()
+    }
+
+    fn times_requests(&self) -> bool {
+        self.has_program()
+    }
+
+    fn take_progress(&mut self, mut hear: impl FnMut(RequestNumber, Progress, Moment)) {
+        if let Owner::Sandbox(sandbox) = &mut self.owner {
+            sandbox.take_progress(|number, progress, at| hear(number, progress, self.clock.moment(at)));
+        }
+    }
+
+    fn take_awaited(&mut self) -> Option<model::Awaited> {
+        self.running_mut()?.take_awaited()
     }
 
     fn scrub_cost(&self) -> Option<u64> {

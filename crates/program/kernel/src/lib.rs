@@ -40,6 +40,7 @@ mod terminal;
 mod turn;
 mod wait;
 
+pub use model::Awaited;
 use state::{LoadError, Moment, RecordSource, Saved, Single};
 pub use tcp::Mark;
 

@@ -28,6 +28,7 @@ mod patches;
 mod prefetch;
 pub mod protocol;
 mod queue;
+mod readers;
 mod relay;
 mod saving;
 mod scheduler;

@@ -144,6 +144,9 @@ pub enum Message<'a> {
     Unsupported(Vec<String>),
     Quarantined(Option<i32>),
     Finding(operations::health::Finding),
+    /// Of a timed request, and when that was.
+    Progress(state::RequestNumber, state::Progress, Moment),
+    Awaited(kernel::Awaited),
     Log {
         is_trace: bool,
         text: &'a str,
@@ -228,6 +231,8 @@ pub enum Mail<'a> {
     Operate(operations::Request),
     /// May be answered with a [`Message::Finding`].
     Examine(operations::health::Examination),
+    /// May be answered with a [`Message::Awaited`].
+    Look(state::Look),
     /// Whether no output can reach the outside.
     CutOff(bool),
     ResetConnections,

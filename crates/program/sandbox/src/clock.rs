@@ -71,6 +71,10 @@ impl Clock {
         self.anchor.1 + instant.saturating_duration_since(self.anchor.0)
     }
 
+    pub fn instant_of(self, moment: Moment) -> Instant {
+        self.anchor.0 + (moment - self.anchor.1)
+    }
+
     /// The time since a cut, however much of it the monotonic clock has skipped.
     pub fn since(self, saved: Reading) -> Duration {
         self.now() - saved.now + self.step_since(saved)

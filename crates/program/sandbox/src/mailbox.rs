@@ -45,7 +45,7 @@ impl Mailbox {
         let urgency = match mail {
             Mail::Sample { budget: u64::MAX, .. } => Urgency::BeforeCut,
             Mail::Released { .. } | Mail::Sample { .. } => Urgency::Later,
-            Mail::Packet(..) | Mail::Examine(_) => Urgency::Now,
+            Mail::Packet(..) | Mail::Examine(_) | Mail::Look(_) => Urgency::Now,
             _ => Urgency::BeforeCut,
         };
         if urgency == Urgency::Later && !self.has_unread(platform, Urgency::Later) {

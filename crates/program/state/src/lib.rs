@@ -18,6 +18,7 @@ mod sample;
 mod sum;
 mod table;
 mod time;
+mod timing;
 mod weighed;
 
 pub use buckets::Buckets;
@@ -36,4 +37,5 @@ pub use sample::{Sample, Sampler};
 pub use sum::sum_at;
 pub use table::{Map, Single, Table};
 pub use time::Moment;
+pub use timing::{Look, Progress, RequestNumber};
 pub use weighed::{Weighed, WeighedMap, Weight};

@@ -1,5 +1,7 @@
 //! Which clients wait for the program. It is worked out when asked for, so no packet or call pays for it.
 
+use std::net::SocketAddr;
+
 use state::Moment;
 
 use crate::socket::Owner;
@@ -55,6 +57,20 @@ impl Stack {
                 .then(|| Caller { id, held_as: id, is_udp: true, unread, position, ..Caller::default() })
         });
         connections.chain(ports)
+    }
+
+    /// The peer of a socket with which the program has called it.
+    pub fn server_of(&self, id: SocketId) -> Option<SocketAddr> {
+        self.saved.sockets.get(&id).filter(|it| it.holds_port)?.peer
+    }
+
+    /// The program's own connections that are opening, or have had no answer to what they sent at `since` or later.
+    pub fn open_calls(&self, since: Moment) -> impl Iterator<Item = (SocketId, SocketAddr)> {
+        self.ports.iter().filter_map(move |&(_, _, id)| {
+            let history = self.unsaved.get(&id)?.history;
+            let has_asked = history.data_sent > history.data_received && history.data_sent >= since;
+            Some((id, self.server_of(id).filter(|_| has_asked || self.state(id).is_opening())?))
+        })
     }
 
     /// No client has been sent data later than this.

@@ -11,6 +11,7 @@ use crate::buffers::has_room_to_write;
 use crate::packet::HEADERS;
 use crate::socket::{Owner, Role, Socket};
 use crate::stack::Tables;
+use crate::timing::Intake;
 use crate::{Error, Family, Info, Options, Protocol, Ready, Received, Result, SocketId, Stack, State, udp};
 
 /// With this many closed sockets still ending their connections, `close` resets instead.
@@ -30,6 +31,7 @@ impl Stack {
         if self.saved.sockets[id].is_listening() {
             self.stop_listening(now, id);
         }
+        self.timing.note_end(id, !self.unsaved.contains_key(&id));
         let socket = &mut self.saved.sockets[id];
         (socket.owner, socket.read_shut, socket.write_shut) = (Owner::Nobody, true, true);
         self.orphans += 1;
@@ -118,6 +120,7 @@ impl Stack {
             self.stop_listening(now, id);
         }
         self.drive(id, now, |stream, _| stream.abort(Error::ConnectionReset));
+        self.timing.note_end(id, false);
         self.return_to_requested(id);
         self.saved.finished_by_peer.remove(&id);
         let socket = &mut self.saved.sockets[id];
@@ -130,11 +133,15 @@ impl Stack {
 
     /// Takes as many bytes as fit, or one whole datagram. TCP ignores `to`.
     pub fn send(&mut self, now: Moment, id: SocketId, bytes: &[u8], to: Option<SocketAddr>) -> Result<usize> {
-        self.take_error(id).map_or(Ok(()), Err)?;
-        match self.saved.sockets[id].protocol {
+        let (protocol, unseen) = (self.saved.sockets[id].protocol, self.take_error(id).map_or(Ok(()), Err));
+        let sent = unseen.and_then(|()| match protocol {
             Protocol::Tcp => self.send_stream(now, id, bytes, false),
             Protocol::Udp => self.send_datagram(now, id, bytes, to),
+        });
+        if sent.is_err() && protocol == Protocol::Tcp && !self.unsaved.contains_key(&id) {
+            self.timing.note_failed_write(id);
         }
+        sent
     }
 
     /// As `send` on a TCP socket, and the last byte that it takes is urgent.
@@ -153,10 +160,12 @@ impl Stack {
         if taken > 0 {
             self.drive(id, now, |stream, _| {
                 stream.write(&bytes[..taken]);
+                stream.unsaved.exchange.note_write(now);
                 if is_urgent {
                     stream.mark_urgent();
                 }
             });
+            self.timing.note_write(id, None);
         }
         if self.saved.buffers.room_owed(id, self.options(id)) > 0 {
             self.drive(id, now, |stream, _| stream.reconsider_window());
@@ -180,7 +189,7 @@ impl Stack {
     pub fn recv(&mut self, now: Moment, id: SocketId, into: &mut [u8]) -> Result<Received> {
         let received = self.peek(id, into)?;
         if received.from.is_some() {
-            self.consume_datagram(id, received.length);
+            self.read_datagram(now, id);
         } else {
             self.consume(now, id, received.copied);
         }
@@ -228,7 +237,12 @@ impl Stack {
         if count > 0 {
             let passed_over = self.saved.buffers.passed_over(id, self.options(id));
             self.saved.buffers.consume_incoming(id, passed_over + count);
-            self.drive(id, now, |stream, _| stream.note_read(count));
+            let bytes = passed_over + count;
+            let intake = self.drive(id, now, |stream, _| {
+                stream.note_read(count);
+                stream.unsaved.exchange.note_read(bytes, stream.buffers.incoming(id).len())
+            });
+            self.timing.note_read(now, id, intake.unwrap_or(Intake { bytes, ..Intake::default() }));
             self.loop_back(now);
         }
     }

@@ -37,6 +37,7 @@ mod provenance;
 mod socket;
 mod stack;
 mod time_wait;
+mod timing;
 mod udp;
 
 pub use arrivals::Arrival;

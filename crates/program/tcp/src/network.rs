@@ -80,9 +80,11 @@ impl Stack {
     /// As `receive`, for a packet that has come through a gateway.
     pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
         self.excuse_peers(now);
+        self.timing.arriving = journey.timed;
         if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
+        self.timing.end_packet();
     }
 
     fn receive_ip(&mut self, now: Moment, packet: &[u8], journey: Journey) -> Result<(), Malformed> {
@@ -161,12 +163,19 @@ impl Stack {
             self.drive(id, now, |stream, _| stream.ack_now());
             return false;
         }
+        let mut request = None;
         let outcome = self.drive(id, now, |stream, _| {
+            let expected = stream.connection.next_ack();
             let (before, is_refused) = (stream.connection.progress(), stream.input_after(segment, journey));
+            request = stream.note_request(segment, expected);
             let progress = stream.connection.progress();
             let has_moved_on = progress > before && stream.ending.is_none();
             (is_refused, (has_moved_on && !stream.connection.route.is_internal()).then_some(progress))
         });
+        if let Some((length, ahead)) = request.filter(|_| journey.timed.is_some() && self.has_socket(id)) {
+            let ahead = (self.saved.buffers.incoming(id).len().saturating_sub(length), ahead);
+            self.timing.note_request(now, id, None, ahead);
+        }
         let (is_refused, progress) = outcome.unwrap_or_default();
         if let Some(progress) = progress {
             self.saved.provenance.note_progress(id, now, progress, journey.postmark);

@@ -20,6 +20,7 @@ use crate::packet::Route;
 use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
+use crate::timing::Timing;
 use crate::{Counters, Error, IpOptions, Mark, Protocol, Ready, SocketId, State};
 
 /// The least that every IPv4 host takes.
@@ -90,6 +91,7 @@ pub struct Stack {
     pub(crate) has_recent_resets: bool,
     aborted_calls: AbortedCalls,
     pub(crate) counters: Counters,
+    pub(crate) timing: Timing,
 }
 
 /// It has no footprint, since peers decide much of its size: see [`Stack::bytes_held`].
@@ -163,6 +165,7 @@ impl Stack {
             is_cut_off: false,
             has_recent_resets: false,
             counters: Counters::default(),
+            timing: Timing::default(),
         }
     }
 
@@ -244,6 +247,7 @@ impl Stack {
 
     /// Removes a socket that has no connection.
     pub(crate) fn remove_socket(&mut self, id: SocketId) {
+        self.timing.note_end(id, true);
         self.release_port(id);
         self.saved.finished_by_peer.remove(&id);
         if self.saved.ip_options.remove(&id).is_some() {

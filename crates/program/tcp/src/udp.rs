@@ -8,6 +8,7 @@ use state::Moment;
 
 use crate::multicast::is_for_many;
 use crate::packet::{Malformed, Route, start_packet};
+use crate::timing::Intake;
 use crate::{Arrival, Error, Link, Protocol, Ready, Received, Result, SocketId, Stack};
 
 pub(crate) const LONGEST_DATAGRAM: usize = 65_507;
@@ -64,6 +65,7 @@ impl Stack {
             }
         } else if !route.is_internal() {
             self.send_udp_packet(now, id, route, bytes);
+            self.timing.note_write(id, Some(route.peer));
         } else if !self.deliver_datagram(route.reversed(), arrival, bytes) {
             self.refuse_datagram(route);
         }
@@ -117,6 +119,10 @@ impl Stack {
         if buffers.incoming(id).len() >= buffers.incoming_limit(self.saved.sockets[id].options.receive_buffer)
         {
             return;
+        }
+        // What comes to any other port answers the program's own questions.
+        if self.is_named_for_udp(id) {
+            self.timing.note_request(arrival.at, id, Some(from), (buffers.incoming(id).len(), 0));
         }
         self.push_datagram(id, from, bytes);
         if self.ip_options(id).notes_arrivals {
@@ -185,6 +191,14 @@ impl Stack {
             from: Some(self.saved.sockets[id].shown(from)),
             arrival: self.peek_arrival(id),
         }
+    }
+
+    /// The socket must have a datagram.
+    pub(crate) fn read_datagram(&mut self, now: Moment, id: SocketId) {
+        let (length, from) = self.header_at(id, 0);
+        self.consume_datagram(id, length);
+        let intake = Intake { bytes: QUEUED_HEADER + length, from: Some(from), ..Intake::default() };
+        self.timing.note_read(now, id, intake);
     }
 
     pub(crate) fn consume_datagram(&mut self, id: SocketId, length: usize) {

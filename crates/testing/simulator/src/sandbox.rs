@@ -191,7 +191,7 @@ impl primary::Sandbox for Sandbox {
             Order::ResetConnections => program.stack.abort_all(now),
             Order::DropUnreadInput => program.stack.drop_unread_input(),
             Order::SendOwedResets => program.stack.send_owed_resets(now),
-            Order::Examine(_) | Order::ForgetStop => {}
+            Order::Examine(_) | Order::Look(_) | Order::ForgetStop => {}
         }
     }
 

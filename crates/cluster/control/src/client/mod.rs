@@ -24,6 +24,7 @@ mod revisions;
 mod specs;
 mod survey;
 mod trees;
+mod waits;
 
 use std::time::Duration;
 

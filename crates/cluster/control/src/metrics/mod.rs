@@ -5,7 +5,7 @@ mod scrape;
 
 use std::collections::BTreeMap;
 
-use model::{Counters, ReplicaRole, ServiceName, Usage};
+use model::{Counters, ReplicaRole, ServiceName, Usage, Waits};
 pub use scrape::Scrape;
 use scrape::Value::{self, Counter, Gauge, Histogram, Seconds};
 use wire::Credentials;
@@ -62,6 +62,8 @@ pub fn of_node(credentials: &Credentials, holdings: &Holdings, usage: &Usage) ->
     primaries.retain(|(_, report, _)| report.role == ReplicaRole::Primary);
 
     let mut scrape = Scrape::new(credentials, usage.rejected);
+    let waits = primaries.iter().filter_map(|(service, _, it)| Some((*service, it.waits.as_deref()?)));
+    add_waits(&mut scrape, &Vec::from_iter(waits));
     for (metrics, replicas) in [(OF_EACH_REPLICA, replicas), (OF_EACH_PRIMARY, primaries)] {
         for (name, help, value) in metrics {
             let series = replicas.iter().map(|(service, report, counters)| {
@@ -71,6 +73,22 @@ pub fn of_node(credentials: &Credentials, holdings: &Holdings, usage: &Usage) ->
         }
     }
     scrape
+}
+
+fn add_waits(scrape: &mut Scrape, all: &[(ServiceName, &Waits)]) {
+    let (mut responses, mut causes, mut oldest) = (Vec::new(), Vec::new(), Vec::new());
+    for (service, waits) in all {
+        let service = ("service", service.to_string());
+        let by = |label, word: &str| vec![service.clone(), (label, word.to_owned())];
+        let stages = waits.stages.iter().map(|(stage, it)| (stage.name(), it)).chain([("all", &waits.whole)]);
+        responses.extend(stages.map(|(stage, it)| (by("stage", stage), Histogram(it.clone()))));
+        causes.extend(waits.causes.iter().map(|(cause, time)| (by("cause", cause.name()), Seconds(*time))));
+        let age = waits.waiting.as_ref().map(|it| it.oldest.whole()).unwrap_or_default();
+        oldest.push((vec![service], Value::Span(age)));
+    }
+    scrape.add("response_seconds", "How long requests took, in each stage and in `all`.", responses);
+    scrape.add("wait_seconds", "The sum of those times, by their cause.", causes);
+    scrape.add("oldest_request_seconds", "The age of the oldest request with no answer.", oldest);
 }
 
 pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank: gateway::Rank) -> Scrape {

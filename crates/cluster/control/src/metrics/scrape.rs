@@ -23,6 +23,8 @@ pub enum Value {
     /// A counter of time.
     Seconds(Duration),
     Gauge(u64),
+    /// A gauge of time.
+    Span(Duration),
     Histogram(Timings),
 }
 
@@ -68,7 +70,7 @@ impl Collector for Scrape {
         for Metric { name, help, series } in &self.0 {
             let kind = match series.first() {
                 Some((_, Value::Counter(_) | Value::Seconds(_))) => MetricType::Counter,
-                Some((_, Value::Gauge(_))) => MetricType::Gauge,
+                Some((_, Value::Gauge(_) | Value::Span(_))) => MetricType::Gauge,
                 Some((_, Value::Histogram(_))) => MetricType::Histogram,
                 None => continue,
             };
@@ -81,6 +83,7 @@ impl Collector for Scrape {
                         one.encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?
                     }
                     Value::Gauge(level) => one.encode_gauge(level)?,
+                    Value::Span(time) => one.encode_gauge(&time.as_secs_f64())?,
                     Value::Histogram(timings) => {
                         let (sum, buckets) = (timings.total.as_secs_f64(), Vec::from_iter(timings.buckets()));
                         one.encode_histogram::<NoLabelSet>(sum, timings.count, &buckets, None)?;

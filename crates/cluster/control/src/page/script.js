@@ -34,6 +34,8 @@ const COLUMNS = [
   { title: "State", cell: (it) => [badge(it.reachable ? it.state : "unreachable"), isUnhealthy(it) && badge("unhealthy"), it.throttled && badge("throttled")], rank: urgency },
   { title: "Replicas", hint: "The primary is filled in, and a copy that is not current is dashed", cell: replicas },
   measure("Packets/s", "In and out", (it) => it.activity?.packets_per_second, count),
+  measure("Wait p99", "How long clients wait for their answers", (it) => it.activity?.wait_p99, milliseconds),
+  measure("Oldest", "The age of the oldest request that has no answer yet", (it) => it.activity?.oldest, milliseconds),
   measure("Commit p99", "How long output waits to be committed", (it) => it.activity?.hold_p99, milliseconds),
   measure("Shipped/s", "What each backup is sent", (it) => it.activity?.bytes_per_second, bytes),
   measure("CPU", "Its primary and its program, as a share of one core", (it) => it.activity?.cores, (cores) => `${count(cores * 100)}%`),

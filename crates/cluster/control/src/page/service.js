@@ -9,6 +9,8 @@ const SHORTEST_SPAN_MS = 60_000;
 const LONGEST_GAP_MS = 16_000;
 
 const GRAPHS = [
+  { title: "Clients' wait", format: milliseconds, lines: { p99: (it) => it.wait_p99, median: (it) => it.wait_p50 } },
+  { title: "Oldest request", format: milliseconds, lines: { unanswered: (it) => it.oldest } },
   { title: "Packets a second", format: count, lines: { "in and out": (it) => it.packets_per_second } },
   { title: "Hold time", format: milliseconds, lines: { p99: (it) => it.hold_p99, median: (it) => it.hold_p50 } },
   { title: "Memory", format: bytes, lines: { used: (it) => it.memory } },

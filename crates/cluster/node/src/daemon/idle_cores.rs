@@ -32,6 +32,7 @@ pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<AtomicU32>> {
             // Heavy replicas fill their half of the cores however long the others' epochs are.
             let is_halved = Instant::now() < shared.giving_way_until().get();
             shared.set_idle_share(if is_halved { shares_of(&light_half(&usual)).idle } else { shares.idle });
+            shared.set_stolen_share(shares.withheld());
             told.store(withheld.dependable_percent(shares), Ordering::Relaxed);
             before = now;
         }
@@ -45,16 +46,21 @@ struct Shares {
     stolen: f64,
 }
 
+impl Shares {
+    /// Each waking of an idle machine counts as a little stolen time, which says nothing of a busy one.
+    fn withheld(self) -> f64 {
+        self.stolen / (1.0 - self.idle).max(0.25)
+    }
+}
+
 /// Of the time that the machine has lately wanted to run, the share that it was refused.
 #[derive(Default)]
 struct Withheld(f64);
 
 impl Withheld {
     /// Withheld time counts twice, since it comes in long pieces, behind which requests queue.
-    fn dependable_percent(&mut self, Shares { idle, stolen }: Shares) -> u32 {
-        // Each waking of an idle machine counts as a little stolen time, which says nothing of a busy one.
-        let share = stolen / (1.0 - idle).max(0.25);
-        self.0 += (share - self.0) * IDLE_MEASURED_OVER.div_duration_f64(REMEMBERED_FOR);
+    fn dependable_percent(&mut self, shares: Shares) -> u32 {
+        self.0 += (shares.withheld() - self.0) * IDLE_MEASURED_OVER.div_duration_f64(REMEMBERED_FOR);
         (100.0 - 200.0 * self.0).round() as u32
     }
 }

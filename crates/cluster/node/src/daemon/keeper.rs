@@ -158,6 +158,7 @@ impl Keeper {
         }
         let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
         let mut cores = CoreUsage::default();
+        let mut knows_limit = false;
         // It reads an older one from the disk, if that has refused the latest.
         self.hosted.reload();
         loop {
@@ -169,6 +170,10 @@ impl Keeper {
             let leave_lasts = limits.millicores.and_then(|_| leave.review(Instant::now()));
             let millicores = limits.millicores.filter(|_| leave_lasts.is_none());
             self.daemon.jailer.set_limits(cell, Limits { millicores, ..limits })?;
+            if millicores.is_some() && !knows_limit {
+                let tell = |file: std::fs::File| channel.try_send(&Order::CpuLimit, Some(file.as_fd()));
+                knows_limit = cell.cgroup.cpu_statistics().and_then(tell).is_ok();
+            }
             let waits = deadline.map(|deadline| deadline - uptime()).into_iter().chain(leave_lasts);
             if !channel.wait(waits.min().unwrap_or(Duration::MAX)) {
                 self.count_waits(child, &mut cores, limits.millicores);

@@ -333,6 +333,7 @@ impl Node {
     pub fn usage(&self) -> Usage {
         let counters = |hosted: &Arc<Hosted>| (hosted.service, hosted.status().counters.clone());
         Usage {
+            times_requests: true,
             memory_bytes: machine::memory_bytes(),
             cores: thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             rejected: self.0.rejected.load(Ordering::Relaxed),

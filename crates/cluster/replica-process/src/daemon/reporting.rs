@@ -173,6 +173,7 @@ impl Daemon {
             uncommitted_bytes: replica.uncommitted_bytes(),
             lag: replica.lag(),
             rejected,
+            waits: counted.waits.clone().filter(|_| service.primary().is_some()),
             ..counted.clone()
         };
         self.reported.differences = counters.differences;

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use rustix::process::Pid;
+
 pub(crate) struct RunQueue {
     statistics: Option<File>,
     /// As last read there.
@@ -12,7 +14,15 @@ pub(crate) struct RunQueue {
 
 impl RunQueue {
     pub fn of_this_thread() -> Self {
-        Self { statistics: File::open("/proc/thread-self/schedstat").ok(), waited: Duration::ZERO }
+        Self::at("/proc/thread-self/schedstat")
+    }
+
+    pub fn of(process: Pid, thread: Pid) -> Self {
+        Self::at(&format!("/proc/{process}/task/{thread}/schedstat"))
+    }
+
+    fn at(path: &str) -> Self {
+        Self { statistics: File::open(path).ok(), waited: Duration::ZERO }
     }
 
     /// Since the last call.

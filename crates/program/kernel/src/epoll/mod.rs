@@ -110,6 +110,11 @@ fn remove_from<K: Eq + std::hash::Hash, V: PartialEq>(
 }
 
 impl Epolls {
+    /// Whether the object with this id is an epoll that watches anything.
+    pub fn has_interests(&self, id: u64) -> bool {
+        self.in_order.range(Epoll(id).interests()).next().is_some()
+    }
+
     pub fn rebuild_index(&mut self) {
         self.in_order = self.interests.keys().copied().collect();
         for &id in &self.in_order {

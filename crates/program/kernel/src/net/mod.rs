@@ -146,6 +146,12 @@ impl Kernel {
         self.net.stack.take_last_read()
     }
 
+    /// See [`tcp::Stack::take_progress`].
+    #[inline]
+    pub fn take_progress(&mut self) -> impl Iterator<Item = (state::RequestNumber, state::Progress)> {
+        self.net.stack.take_progress()
+    }
+
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         let mark = self.with_stack(|stack| stack.transmit(now, emit));

@@ -1,5 +1,6 @@
 //! What operators do to the program from outside: see the `operations` crate.
 
+mod awaited;
 mod health;
 mod ports;
 mod sessions;

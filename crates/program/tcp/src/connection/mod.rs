@@ -248,6 +248,7 @@ pub(crate) struct Unsaved {
     pub was_read_to_end: bool,
     /// When [`Stack::ask_peers`](crate::Stack::ask_peers) first probed the peer, until that has caught up.
     asked_at: Option<Moment>,
+    pub exchange: crate::timing::Exchange,
 }
 
 impl Unsaved {
@@ -275,6 +276,7 @@ impl Unsaved {
             history: History::presumed(connection),
             was_read_to_end: false,
             asked_at: None,
+            exchange: Default::default(),
         }
     }
 

@@ -17,6 +17,7 @@ mod script;
 mod segments;
 mod stale;
 mod takeover;
+mod timing;
 mod transfer;
 
 use std::net::Ipv4Addr;

@@ -9,6 +9,7 @@ pub mod releases;
 mod secrets;
 mod seeing;
 mod upgrade;
+mod why;
 
 use std::process::Child;
 

@@ -62,6 +62,7 @@ fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     };
     await_above("sum(up)", 7.0);
     await_above("histogram_quantile(0.99, understudy_hold_seconds_bucket{service='kv'})", 0.0);
+    await_above("understudy_response_seconds_sum{service='kv', stage='commit'}", 0.0);
     await_above("understudy_epoch_bytes_total{service='kv'}", 0.0);
     await_above("understudy_cpu_seconds_total{service='kv'}", 0.0);
     await_above("understudy_connections{service='kv'}", 0.0);

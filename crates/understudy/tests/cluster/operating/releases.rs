@@ -213,6 +213,8 @@ fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_ope
         cluster.ok(&format!("dev fault restart {daemon}"));
         cluster.await_route_via(&[1, 2]);
     }
+    await_protection(&cluster);
+    cluster.refused("why jobs", "times no requests");
     for node in cluster.fleet().nodes.into_keys() {
         fail_over(&cluster);
         assert_eq!(cluster.status("jobs").state_version, StateVersion(3));

@@ -112,6 +112,7 @@ fn a_viewer_changes_nothing_and_reads_no_programs_data() {
         ("status kv --json", "1073741824"),
         ("status", "kv"),
         ("top", "kv"),
+        ("why kv", "no request"),
         ("events", "kv"),
         ("nodes", "n3"),
         ("gateways", "g2"),

@@ -81,7 +81,7 @@ impl Kernel {
     }
 
     /// Whether these events would wake a thread.
-    pub(super) fn is_watched(&self, socket: SocketId, events: Ready) -> bool {
+    pub(crate) fn is_watched(&self, socket: SocketId, events: Ready) -> bool {
         let has_waiter = |channel, events: Ready| {
             self.waits.waiters(channel, events.bits()).any(|it| !self.is_stopped(it))
         };
