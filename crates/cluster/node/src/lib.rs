@@ -11,7 +11,7 @@ mod daemon;
 
 pub use daemon::{FetchRequest, Node, can_hide_cpu_features, cpu_features, try_jail};
 pub use detector::Heartbeat;
-pub use hosting::folder::Folder;
+pub use hosting::folder::{self, Folder};
 pub use hosting::{Config, REPLICA_EXECUTABLE, trace};
 pub use model::{
     Assignment, Counters, Exit, GatewayAddress, Logs, MemberReport, NodeAddress, Placement, ProgramState,

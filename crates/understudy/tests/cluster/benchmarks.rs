@@ -21,6 +21,9 @@ fn a_machines_flushes_are_slowed_and_counted_and_its_work_is_told_apart() {
     let run = bench("machine --services 2 --flush-time 10ms");
     assert!(run["all"]["p50_ms"].as_f64().unwrap() > 10.0, "{run}");
     assert!(run["usage"]["flushes_per_second"].as_f64().unwrap() > 0.0, "{run}");
+    let figure = |name: &str| run["writes"][name].as_f64().unwrap();
+    assert!(figure("log_bytes_per_second") > 0.0 && figure("files_over_image") > 0.0, "{run}");
+    assert!(figure("written_bytes_per_second") > figure("log_bytes_per_second"), "{run}");
     for kind in ["programs", "primaries", "backups", "daemons", "gateways", "etcd"] {
         assert!(
             run["usage"]["switches_per_second"][kind].as_f64().is_some_and(|it| it > 0.0),

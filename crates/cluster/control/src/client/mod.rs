@@ -53,7 +53,7 @@ use crate::fleet::parts::Parts;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::home::{ClusterConfig, Home};
 use crate::https::revocations::path_to_confirm;
-use crate::https::{Connection, Failure};
+use crate::https::{Connection, Failure, read_bytes};
 use crate::overview::Overview;
 pub use crate::time::POLL;
 use crate::time::Time;
@@ -210,6 +210,13 @@ impl Cluster {
 
     pub async fn overview(&self) -> Result<Overview> {
         self.decide(Method::GET, "/page/overview", &()).await
+    }
+
+    /// What a node's agent at this address tells Prometheus.
+    pub async fn metrics_of(&self, node: NodeId, agent: std::net::SocketAddr) -> Result<String> {
+        let mut agent = Connection::open(&self.credentials, agent, Identity::from(node).dns_name()).await?;
+        let body = within(CALL_TIMEOUT, agent.send(Method::GET, "/metrics", Default::default())).await?;
+        Ok(String::from_utf8(read_bytes(body).await?.into())?)
     }
 
     /// The fleet as the control plane has it, which is what its decisions go by.

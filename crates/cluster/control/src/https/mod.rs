@@ -313,7 +313,7 @@ impl Connection {
     }
 }
 
-async fn read_bytes(body: Body) -> Result<axum::body::Bytes> {
+pub(crate) async fn read_bytes(body: Body) -> Result<axum::body::Bytes> {
     axum::body::to_bytes(body, LARGEST_JSON).await.context("the connection was lost")
 }
 

@@ -5,6 +5,7 @@
 mod cores;
 mod disk;
 mod usage;
+mod writes;
 
 use std::io::{BufRead, BufReader};
 use std::net::Ipv4Addr;
@@ -22,6 +23,7 @@ use tempfile::TempDir;
 pub use self::cores::Cores;
 use self::disk::Disk;
 pub use self::usage::Usage;
+pub use self::writes::Writes;
 use super::program::{CommandLine, succeed};
 use crate::dev::{Cgroup, Lab, Namespace, Tool, Undertaker, cgroup_of};
 
