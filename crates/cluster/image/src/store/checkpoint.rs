@@ -1,7 +1,9 @@
 //! Writing the next file of a [`chain`](super::chain).
 //!
-//! A whole image is written over the one before last, and then the two files swap names.
+//! A whole image is written to the *spare* file, which then swaps names with the one before. That is kept to be written
+//! over only while each checkpoint is whole.
 
+use std::fs;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,18 +75,26 @@ pub fn write(
         }
     }
     export.finish().map_err(io::Error::other)?;
-    let is_hurried = || pace(0) == Pace::Hurried;
-    let bytes = out.finish(is_hurried)? + chain.map_or(0, |chain| chain.bytes);
+    let bytes = out.finish(|| pace(0) == Pace::Hurried)? + chain.map_or(0, |chain| chain.bytes);
     disk.keep_places(files.clone(), false);
     disk.publish(name, &link.name())?;
     if !link.is_whole() && matches!(basis, Some(Basis::Copy(_))) {
         disk.publish(SPARE, WHOLE)?;
     }
     disk.keep_places(files, true);
-    if bytes < WORTH_A_SPARE && disk.path(SPARE).exists() {
-        disk.remove(SPARE, is_hurried)?;
-    }
     Ok(Some(Chain { last: link, bytes, reaches: unsaved.reaches }))
+}
+
+/// Whether the checkpoint after these two is likely to be written over the spare file.
+pub fn is_spare_of_use(before: Option<Chain>, last: Chain) -> bool {
+    before.is_some_and(|before| before.last.is_whole()) && last.last.is_whole() && last.bytes >= WORTH_A_SPARE
+}
+
+/// Moves the spare file out of the next checkpoint's way, and returns the name under which to remove it. That is a
+/// left-over increment's, so a restart removes it too. If this fails, the next checkpoint tries again.
+pub fn retire_spare(disk: &Disk) -> Option<String> {
+    let (spare, name) = (disk.path(SPARE), Link::first_of_new_series().next().name());
+    (spare.is_file() && fs::rename(spare, disk.path(&name)).is_ok()).then_some(name)
 }
 
 /// A file that is written from its start, in steps. Each step is durable.

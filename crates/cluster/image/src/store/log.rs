@@ -266,10 +266,12 @@ impl Log {
         needed.map_or(self.next_batch, |segment| segment.first_batch)
     }
 
-    /// Lets the batches before `first_batch` be overwritten. The `obsolete` files go with any unused segments.
+    /// Lets the batches before `first_batch` be overwritten, and keeps about the room that the next round is `expected`
+    /// to take. The `obsolete` files go with the other segments.
     pub fn free_before(
         &mut self,
         first_batch: u64,
+        expected: u64,
         obsolete: impl Iterator<Item = String>,
     ) -> io::Result<()> {
         let round = std::mem::replace(&mut self.round, Round::new(self.next_batch));
@@ -286,9 +288,13 @@ impl Log {
             self.writing = None;
             self.spare.extend(self.live.drain(..));
         }
-        if is_quiet {
-            unused.extend(self.spare.drain(..));
-        }
+        let (mut room, most) = (0, if is_quiet { 0 } else { expected + SLACK as u64 * LARGEST_SEGMENT });
+        let fits = |segment: &&Segment| {
+            room += segment.size;
+            room <= most
+        };
+        let kept = self.spare.iter().rev().take_while(fits).count();
+        unused.extend(self.spare.drain(..self.spare.len() - kept));
         self.remove_files(obsolete.chain(unused.iter().map(|segment| segment_name(segment.file))).collect())
     }
 
@@ -359,7 +365,8 @@ impl Drop for Log {
         if let Some(thread) = self.preparing.take() {
             let _ = thread.join();
         }
-        if let Some(Removal { thread, .. }) = self.removing.take() {
+        if let Some(Removal { thread, is_hurried }) = self.removing.take() {
+            is_hurried.store(true, Ordering::Relaxed);
             let _ = thread.join();
         }
     }

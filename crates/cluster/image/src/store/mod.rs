@@ -7,7 +7,8 @@
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
 //! A whole copy is saved while it is `arriving`.
 //!
-//! The folder levels off at two whole images, a chain and a log of about half that size each, and the files.
+//! The folder levels off at a whole image, a chain and a log of about half that size each, and the files. It has a
+//! second whole image while that is written.
 //! However slow a checkpoint is, the log can't outrun it.
 
 mod arriving;
@@ -17,6 +18,7 @@ mod checkpoint;
 mod deleting;
 mod disk;
 mod log;
+mod lull;
 mod pages;
 mod parity;
 mod reader;
@@ -48,6 +50,7 @@ pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
+use self::lull::Lull;
 pub use self::recovery::was_never_opened;
 use self::retry::Retries;
 pub use self::salvage::salvage;
@@ -78,8 +81,9 @@ const AHEAD_OF_LOG: u64 = 32 << 20;
 const MOST_GROWTH: u64 = 256 << 20;
 /// A smaller copy is written in less time than the further flushes for saving it as it arrives may take.
 const LARGE_COPY: u64 = 32 << 20;
-/// After this long with nothing to write, the last batch gets another after it, so that any damage to it is noticed.
-const LULL: Duration = Duration::from_secs(3);
+/// A fill makes the image at least this much larger, and is over once it has stopped growing in such steps.
+const LARGE_FILL: u64 = 32 << 20;
+const FILL_STEP: u64 = 4 << 20;
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
@@ -203,6 +207,8 @@ struct Progress {
     log_size: AtomicU64,
     /// How much of that has gone to make the image larger. A checkpoint would only write it again.
     growth: AtomicU64,
+    /// The excess of the log that the last checkpoint ended.
+    last_excess: AtomicU64,
     checkpoint_size: AtomicU64,
     /// In microseconds, of the quicker of the log's last two flushes.
     flush_time: AtomicU64,
@@ -244,13 +250,29 @@ impl Progress {
         self.excess() > self.worthwhile(least)
     }
 
+    /// The excess at which one is due, unless the last has only just been written.
+    fn usual(&self) -> u64 {
+        let enough = self.worthwhile(SHORT_LOG);
+        SLOW_TO_APPLY.clamp(enough / MOST_SOONER, enough)
+    }
+
+    /// About how long the log will get before the next checkpoint.
+    fn expected(&self) -> u64 {
+        self.usual().max(self.last_excess.load(Ordering::Relaxed))
+    }
+
+    /// Whether a checkpoint would spare a restart much, and take little from a fill.
+    fn is_worth_saving_fill(&self) -> bool {
+        self.growth.load(Ordering::Relaxed) >= LARGE_FILL
+            && self.log_size.load(Ordering::Relaxed) > self.usual()
+    }
+
     /// `gap` gives the time since the last checkpoint began.
     fn need(&self, gap: impl Fn() -> Duration, are_files_wasteful: bool) -> Need {
         let excess = self.excess();
         let is_just_saved = || self.checkpoint_size.load(Ordering::Relaxed) > 0 && gap() < BRIEF_GAP;
         let long = if excess > LONG_LOG && is_just_saved() { FAST_LOG } else { LONG_LOG };
-        let enough = self.worthwhile(SHORT_LOG);
-        let is_of_use = are_files_wasteful || excess > SLOW_TO_APPLY.clamp(enough / MOST_SOONER, enough);
+        let is_of_use = are_files_wasteful || excess > self.usual();
         if excess > self.overdue(long) {
             Need::Overdue
         } else if is_of_use && (self.log_exceeds(long) || gap() > CHECKPOINT_GAP) {
@@ -277,8 +299,8 @@ pub struct Store {
     /// Bytes of records taken from the caller, and passed on to the writer.
     taken: u64,
     sent: u64,
-    /// Since when `sent` has been what it is, until the writer has been told of that lull.
-    last_sent: (u64, Option<Instant>),
+    lull_in_writes: Lull,
+    lull_in_growth: Lull,
     ticket: Ticket,
     /// What `durable` last said.
     reported: Cell<Ticket>,
@@ -345,7 +367,8 @@ impl Store {
             unsent: Vec::new(),
             taken: 0,
             sent: 0,
-            last_sent: (0, Some(Instant::now())),
+            lull_in_writes: Lull::new(1),
+            lull_in_growth: Lull::new(FILL_STEP),
             ticket: Ticket::default(),
             reported: Cell::default(),
             last_checkpoint: Instant::now(),
@@ -457,9 +480,8 @@ impl Store {
 
     /// Call it every second or more often.
     pub fn note_time(&mut self, now: Instant) {
-        if self.last_sent.0 != self.sent {
-            self.last_sent = (self.sent, Some(now));
-        } else if self.last_sent.1.take_if(|since| now >= *since + LULL).is_some() {
+        self.lull_in_growth.note(now, self.progress.growth.load(Ordering::Relaxed));
+        if self.lull_in_writes.note(now, self.sent) {
             self.send(Job::Lull);
         }
     }
@@ -485,6 +507,7 @@ impl Store {
         let files_to_replay = self.disk.pages.saved_bytes() - self.files_checkpointed;
         match self.progress.need(|| self.last_checkpoint.elapsed(), self.disk.pages.is_wasteful()) {
             Need::None if files_to_replay > FILES_PER_LOG * self.progress.worthwhile(LONG_LOG) => Need::Due,
+            Need::None if self.lull_in_growth.has_come && self.progress.is_worth_saving_fill() => Need::Due,
             need => need,
         }
     }
@@ -512,7 +535,7 @@ impl Store {
     fn begin_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) {
         self.progress.checkpointing.store(true, Ordering::Release);
         (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
-        self.progress.growth.store(0, Ordering::Relaxed);
+        self.end_round();
         (self.arriving, self.ahead) = (None, None);
         self.send_records(None);
         self.send(Job::Checkpoint(mark, Box::new(unsaved)));
@@ -548,8 +571,14 @@ impl Store {
         self.progress.forgone().retain(|blob| !image.needs_blob(*blob));
         let changes = Box::new(image.export_for_disk(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
-        self.progress.growth.store(0, Ordering::Relaxed);
+        self.end_round();
         self.image_size = image.touched_bytes();
+    }
+
+    fn end_round(&mut self) {
+        self.progress.last_excess.store(self.progress.excess(), Ordering::Relaxed);
+        self.progress.growth.store(0, Ordering::Relaxed);
+        self.lull_in_growth = Lull::new(FILL_STEP);
     }
 
     /// Whether a whole image that is installed, or is being, should leave the disk to other stores' logs.

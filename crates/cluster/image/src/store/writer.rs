@@ -31,6 +31,8 @@ const AWAITED_BATCH: u64 = 32 << 20;
 const CHECKPOINT_SPEED: u64 = 8;
 /// For a quiet service: bytes a second, and bytes that need not wait at all.
 const LEAST_RATE: f64 = 16e6;
+/// However quiet it has become, it writes in this time as many bytes as the log had.
+const LOG_TIME: Duration = Duration::from_secs(4);
 const HEAD_START: u64 = 4 << 20;
 /// A log that is overdue for the next checkpoint grows by at most this many bytes for each that the present one writes.
 const MOST_LEAD: u64 = 2;
@@ -52,7 +54,6 @@ pub enum Job {
     Checkpoint(Mark, Box<Unsaved>),
     Install(Mark, Box<Unsaved>),
     SaveCopy(Outlet),
-    /// The last batch may stay the last for long.
     Lull,
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
@@ -72,6 +73,7 @@ struct Saved {
     chain: Chain,
     whole_size: u64,
     first_batch: u64,
+    old_spare: Option<String>,
 }
 
 pub struct Writer {
@@ -218,10 +220,7 @@ impl Writer {
                 Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
                 Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
                 Job::SaveCopy(outlet) => self.save_copy(outlet)?,
-                Job::Lull if self.log.rests_on_parity() => {
-                    self.disk.retries.until_done(|| self.log.write(&[]))?;
-                }
-                Job::Lull => {}
+                Job::Lull => self.prepare_for_lull()?,
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {
                         self.end_checkpoint(background)?;
@@ -274,6 +273,17 @@ impl Writer {
         self.log.look_ahead()
     }
 
+    /// The last batch may stay the last for long, so any damage to it should be noticed.
+    fn prepare_for_lull(&mut self) -> io::Result<()> {
+        if self.log.rests_on_parity() {
+            self.disk.retries.until_done(|| self.log.write(&[]))?;
+        }
+        let is_spare_free = self.background.is_none() && self.copy.is_none();
+        self.log.remove_files(Vec::from_iter(
+            is_spare_free.then(|| checkpoint::retire_spare(&self.disk)).flatten(),
+        ))
+    }
+
     fn make_durable(&mut self, mut blobs: Vec<ContentHash>) -> io::Result<()> {
         let Some(store) = self.blobs.as_ref().filter(|_| !blobs.is_empty()) else { return Ok(()) };
         self.disk.retries.until_done(|| {
@@ -302,11 +312,15 @@ impl Writer {
     ) -> impl FnOnce() -> io::Result<Option<Saved>> + use<P> {
         let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
         let (disk, whole_size) = (Arc::clone(&self.disk), unsaved.whole_size);
-        let basis = copy.map(Basis::Copy).or(self.chain.map(Basis::Chain));
+        let (basis, before) = (copy.map(Basis::Copy).or(self.chain.map(Basis::Chain)), self.chain);
         self.progress.log_size.store(0, Ordering::Relaxed);
         move || {
-            let chain = checkpoint::write(&disk, &header, unsaved, basis, pace)?;
-            Ok(chain.map(|chain| Saved { chain, whole_size, first_batch }))
+            let Some(chain) = checkpoint::write(&disk, &header, unsaved, basis, pace)? else {
+                return Ok(None);
+            };
+            let keeps_spare = checkpoint::is_spare_of_use(before, chain);
+            let old_spare = if keeps_spare { None } else { checkpoint::retire_spare(&disk) };
+            Ok(Some(Saved { chain, whole_size, first_batch, old_spare }))
         }
     }
 
@@ -315,8 +329,9 @@ impl Writer {
         let abandon = Arc::new(AtomicBool::new(false));
         let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
         let began = Instant::now();
+        let rate = LEAST_RATE.max(progress.log_size.load(Ordering::Relaxed) as f64 / LOG_TIME.as_secs_f64());
         let allowed =
-            move |log: u64| (log * CHECKPOINT_SPEED).max((began.elapsed().as_secs_f64() * LEAST_RATE) as u64);
+            move |log: u64| (log * CHECKPOINT_SPEED).max((began.elapsed().as_secs_f64() * rate) as u64);
         let pace_after = move |written| match abandoned.load(Ordering::Relaxed) {
             true => Pace::Abandon,
             false if written > HEAD_START + allowed(progress.log_size.load(Ordering::Relaxed)) => Pace::Wait,
@@ -402,9 +417,10 @@ impl Writer {
     }
 
     fn adopt_checkpoint(&mut self, saved: Option<Saved>) -> io::Result<()> {
-        let Some(Saved { chain, whole_size, first_batch }) = saved else { return Ok(()) };
+        let Some(Saved { chain, whole_size, first_batch, old_spare }) = saved else { return Ok(()) };
         self.progress.note_checkpoint(&chain, whole_size);
         let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
-        self.log.free_before(first_batch, replaced.into_iter().flat_map(Chain::increments))
+        let obsolete = replaced.into_iter().flat_map(Chain::increments).chain(old_spare);
+        self.log.free_before(first_batch, self.progress.expected(), obsolete)
     }
 }

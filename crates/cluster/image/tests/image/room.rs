@@ -1,15 +1,17 @@
-//! What bounds a store's folder when its disk is saturated.
+//! What bounds a store's folder, also when its disk is saturated.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use image::Image;
 use image::store::{DirectWrites, Entry, Need, Options, Store, Writes};
+use state::ObjectId;
 use tempfile::TempDir;
 
 use crate::model::{Model, Primary};
-use crate::store::{Machine, entry, mark};
+use crate::store::{Machine, Running, entry, mark};
 
 fn await_that(mut condition: impl FnMut() -> bool) {
     let give_up = Instant::now() + Duration::from_secs(90);
@@ -119,4 +121,70 @@ fn a_log_waits_for_a_checkpoint_that_it_has_outrun_but_a_vote_does_not() {
     let last = save(&mut store, 121);
     drop(feed);
     await_that(|| store.durable().unwrap() == last);
+}
+
+const HEAP: ObjectId = ObjectId(1);
+const MEGABYTE: u64 = 1 << 20;
+
+/// Writes so many megabytes of the heap anew, each in an epoch.
+fn rewrite(image: &mut Image, running: &mut Running, megabytes: u64) {
+    let mut noise = vec![0; MEGABYTE as usize];
+    for megabyte in 0..megabytes {
+        rand::fill(&mut noise[..]);
+        image.write(HEAP, megabyte * MEGABYTE, &noise).unwrap();
+        let index = image.index() + 1;
+        running.store.append(Entry { index, term: 1, bytes: image.cut(index).into() });
+        image.settle(index);
+        running.store.note_image(image);
+    }
+    running.sync().unwrap();
+}
+
+fn megabytes_in(machine: &Machine, is_counted: impl Fn(&str) -> bool) -> u64 {
+    let files =
+        machine.files().into_iter().filter(|it| is_counted(it.file_name().unwrap().to_str().unwrap()));
+    files.flat_map(fs::metadata).map(|about| about.len()).sum::<u64>() / MEGABYTE
+}
+
+#[test]
+fn a_fill_is_saved_once_it_is_over_and_the_room_of_its_log_is_given_back() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    let mut image = recovered.image;
+    image.create(HEAP).unwrap();
+    rewrite(&mut image, &mut running, 128);
+    let now = Instant::now();
+    let needs = [0, 1, 5].map(|seconds| {
+        running.store.note_time(now + Duration::from_secs(seconds));
+        running.store.checkpoint_need()
+    });
+    assert_eq!(needs, [Need::None, Need::None, Need::Due]);
+
+    // The log is busy again, so it keeps what its next round will take.
+    for _ in 0..100 {
+        running.store.set_meta(b"a vote");
+        running.sync().unwrap();
+    }
+    running.checkpoint(image.index(), &image);
+    await_that(|| megabytes_in(&machine, |name| name.starts_with("segment")) < 128);
+}
+
+#[test]
+fn an_old_whole_image_is_kept_only_while_each_checkpoint_is_whole() {
+    const SIZE: u64 = 17;
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    let mut image = recovered.image;
+    image.create(HEAP).unwrap();
+    let images = || megabytes_in(&machine, |name| !name.starts_with("segment")) / SIZE;
+    for (changed, kept) in [(SIZE, 1), (SIZE, 2), (1, 1), (SIZE, 1), (SIZE, 2)] {
+        rewrite(&mut image, &mut running, changed);
+        running.checkpoint(image.index(), &image);
+        await_that(|| images() == kept);
+    }
+    let now = Instant::now();
+    [now, now + Duration::from_secs(5)].into_iter().for_each(|at| running.store.note_time(at));
+    await_that(|| images() == 1);
+    drop(running);
+    assert!(machine.start().1.image.export(0).eq(image.export(0)));
 }
