@@ -145,11 +145,13 @@ pub mod applying {
     /// A batch begins with the first acknowledgement this long after the last began, or once it has this many bytes.
     pub const SOONEST: Duration = ms(200);
     pub const FULL: u64 = 1 << 20;
-    /// By then it begins though a commit may have to wait for it.
+    /// By then it goes on though an acknowledgement is owed.
     pub const LATEST: Duration = ms(250);
+    /// What is beyond this is applied at once.
     pub const OVERFULL: u64 = 2 << 20;
-    /// Until then it goes in slices of about this many bytes, and a new epoch waits for only one.
+    /// It goes in slices of about this many bytes. Each is over well before the next, so a new epoch waits for only one.
     pub const SLICE: u64 = 32 << 10;
+    pub const BETWEEN_SLICES: Duration = Duration::from_micros(500);
 }
 
 /// Judging what a program asks of its machine.

@@ -201,7 +201,7 @@ impl Replica {
     pub(crate) fn on_probe(&mut self, now: Moment, from: Member, leader_state: LeaderState) {
         if let Some(following) = self.on_leader_state(now, from, &leader_state) {
             following.ack_due = true;
-            self.commit_heard();
+            self.note_question();
         }
     }
 
@@ -226,7 +226,14 @@ impl Replica {
         // New entries are acknowledged when they are stored, and not before as well.
         following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
         if following.ack_due {
-            self.commit_heard();
+            self.note_question();
+        }
+    }
+
+    fn note_question(&mut self) {
+        let local = &mut self.local;
+        if let Some(following) = self.part.following_mut().filter(|_| local.is_whole()) {
+            following.unapplied.note_question(local, following.matched.min(local.log().last().index));
         }
     }
 
@@ -327,6 +334,7 @@ impl Replica {
         if local.backlogged || local.lacks_files {
             stored = stored.min(following.acknowledged);
         }
+        following.ack_due |= following.unapplied.take_answer(local.consensus.committed());
         if (following.ack_due || stored > following.acknowledged) && local.is_vote_saved() {
             let ack = Ack {
                 term: following.term,
@@ -350,6 +358,7 @@ impl Replica {
         {
             local.consensus.commit_to(end);
             local.settle(false);
+            self.stirred |= unapplied.has_answer(end);
         }
     }
 

@@ -914,6 +914,36 @@ fn backups_apply_in_batches_that_are_bounded_in_time_and_size() {
 }
 
 #[test]
+fn a_busy_backup_applies_a_slice_at_a_time_though_its_primary_checks_on_it_or_it_always_owes_an_answer() {
+    const SIZE: u64 = 4000;
+    for per_sync in [Duration::ZERO, Duration::from_millis(3)] {
+        let mut group = Group::new(Durability::Disk);
+        group.lateness = [Duration::from_micros(300); 3];
+        group.slow_disks.iter_mut().for_each(|disk| disk.per_sync = per_sync);
+        let applied = |group: &Group| [1, 2].map(|backup| group.replicas[backup].mark().unwrap().index);
+        let mut most = 0;
+        for step in 0..4000 {
+            if step % 2 == 0 && group.replicas[0].next_epoch().is_some() {
+                let payload = vec![7; SIZE as usize];
+                group.replicas[0].propose(Epoch {
+                    payload,
+                    synced: false,
+                    is_reported: false,
+                    output: vec![],
+                });
+            }
+            let before = applied(&group);
+            group.wait(applying::BETWEEN_SLICES);
+            most =
+                std::iter::zip(applied(&group), before).fold(most, |most, (now, then)| most.max(now - then));
+        }
+        assert!(applied(&group).iter().all(|index| *index > 500));
+        // The answer to a check may add a second.
+        assert!(most * SIZE <= 2 * (applying::SLICE + SIZE), "{most} epochs at once");
+    }
+}
+
+#[test]
 fn a_backup_applies_at_once_when_its_image_is_wanted_or_its_primary_is_suspected() {
     for input in [Input::ImageWanted, Input::Suspected(node(0))] {
         let mut group = Group::new(Durability::Disk);
