@@ -172,6 +172,25 @@ fn a_link_resumes_at_once_however_long_the_outage_and_however_full_its_window() 
 }
 
 #[test]
+fn a_standstill_is_not_taken_for_the_round_trip_by_which_a_link_paces_itself() {
+    let mut pair = Pair::established();
+    // The answer is in the socket when the first end stops.
+    pair.ends.iter_mut().for_each(|end| end.link.send(Lane::Urgent, &[Bytes::from_static(b"before")]));
+    pair.run(MS).unwrap();
+    pair.now += 10_000 * MS;
+    for end in [0, 1, 0, 1] {
+        pair.run(50 * MS).unwrap();
+        pair.ends[end].link.send(Lane::Urgent, &[Bytes::from_static(b"after")]);
+    }
+    pair.run(5000 * MS).unwrap();
+
+    pair.ends[0].link.send(Lane::Bulk, &[vec![1; 300 << 10].into()]);
+    pair.run(15 * MS).unwrap();
+    assert_eq!(pair.ends[1].frames.last().unwrap().len(), 300 << 10);
+    assert!(pair.ends[0].link.round_trips().unwrap().0 < 30 * MS);
+}
+
+#[test]
 fn acknowledgements_ride_on_frames_and_an_idle_link_has_no_timer() {
     let mut pair = Pair::established();
     for (end, size) in [(0, 10_000), (1, 50)].repeat(100) {

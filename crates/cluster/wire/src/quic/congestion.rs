@@ -63,7 +63,12 @@ pub(super) struct State {
     pub owed_since: Option<Instant>,
     /// Whether there may be something to send: the window has opened, or a packet was lost.
     pub has_work: bool,
-    was_acknowledged: bool,
+    /// When the latest packet was sent that this acknowledgement covers.
+    acknowledged: Option<Instant>,
+    /// When a silence ended, until a packet that was sent since then has been acknowledged.
+    silence_ended: Option<Instant>,
+    /// That packet's round trip, for the link to take. Those before it have timed the silence, and not the path.
+    pub round_trip_after_silence: Option<Duration>,
 }
 
 impl State {
@@ -104,11 +109,15 @@ impl State {
 
     /// Only an acknowledgement shows a loss, and none comes while all packets are too large for the path.
     pub fn note_silence(&mut self, now: Instant) {
-        let round_trip = self.shortest.map_or(Duration::ZERO, |([last, this], _)| last.max(this));
-        if self.owed_since.is_some_and(|since| now >= since + SILENCE + 2 * round_trip) {
+        if self.is_silent(now) {
             self.small_packets_until = Some(now + SMALL_PACKETS_FOR);
             self.singly_until = self.small_packets_until;
         }
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
+        let round_trip = self.shortest.map_or(Duration::ZERO, |([last, this], _)| last.max(this));
+        self.owed_since.is_some_and(|since| now >= since + SILENCE + 2 * round_trip)
     }
 
     /// A virtual device passes a run of datagrams on as one large packet, which may be what the path loses.
@@ -162,7 +171,9 @@ impl Congestion {
             extra: 0,
             owed_since: None,
             has_work: false,
-            was_acknowledged: false,
+            acknowledged: None,
+            silence_ended: None,
+            round_trip_after_silence: None,
         })))
     }
 
@@ -174,7 +185,8 @@ impl Congestion {
 impl Controller for Congestion {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state();
-        state.was_acknowledged = true;
+        state.silence_ended = state.is_silent(now).then_some(now).or(state.silence_ended);
+        state.acknowledged = state.acknowledged.max(Some(sent));
         state.note_round_trip(now, rtt.get());
         state.doubling.note_round_trip(now, now.saturating_duration_since(sent));
         state.count(bytes, 0);
@@ -185,7 +197,10 @@ impl Controller for Congestion {
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _: Option<u64>) {
         let mut state = self.state();
-        if std::mem::take(&mut state.was_acknowledged) {
+        if let Some(sent) = state.acknowledged.take() {
+            if state.silence_ended.take_if(|at| sent >= *at).is_some() {
+                state.round_trip_after_silence = Some(now.saturating_duration_since(sent));
+            }
             (state.owed_since, state.extra) = ((in_flight > 0).then_some(now), 0);
             state.has_work |= !app_limited;
         }

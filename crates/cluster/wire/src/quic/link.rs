@@ -95,7 +95,7 @@ pub struct Link {
     numbering: Numbering,
     order: Order,
     in_order: Vec<BytesMut>,
-    /// QUIC forgets these when it goes back to small packets.
+    /// QUIC forgets these when it goes back to small packets, and after a silence.
     earlier_round_trips: Option<(Duration, Duration)>,
     has_news: bool,
     /// Whether something but an acknowledgement may be waiting to be sent.
@@ -310,6 +310,13 @@ impl Link {
         let Some((handle, connection)) = &mut self.connection else { return Ok(()) };
         if !std::mem::take(&mut self.has_news) {
             return Ok(());
+        }
+        // QUIC paces by its estimate, which an idle link would keep until a failover needs that link.
+        let fresh = self.congestion.state().round_trip_after_silence.take();
+        if fresh.is_some_and(|it| connection.rtt() > GUESSED_ROUND_TRIP.max(2 * it)) {
+            self.earlier_round_trips = Some((connection.min_rtt(), connection.min_rtt()));
+            self.congestion.state().note_small_packets(now);
+            connection.path_changed(now);
         }
         while let Some(event) = connection.poll_endpoint_events() {
             self.endpoint.handle_event(*handle, event).into_iter().for_each(|it| connection.handle_event(it));
