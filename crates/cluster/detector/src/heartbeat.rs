@@ -28,8 +28,8 @@ pub enum Verdict {
     Gone(Incarnation),
     /// Alive, and late with its answers because it is working or waiting for a core.
     Busy(Incarnation),
-    /// Its machine's pulses have stopped. A backup that hears nothing from the primary itself either suspects it.
-    Late(Incarnation),
+    /// Its machine's pulse is overdue by so many ms. A backup suspects a primary that is itself silent for as long.
+    Late(Incarnation, u8),
     /// A primary that should leave its machine for want of cores. Until it has, it is still good to copy from.
     Starved(Incarnation),
     /// Its machine is heard, and says that the process is stopped, blocked or ending, or has worked for too long.
@@ -45,7 +45,7 @@ impl Verdict {
     /// Of a process that is alive, busy or not.
     pub fn incarnation(self) -> Option<Incarnation> {
         match self {
-            Self::Alive(it) | Self::Busy(it) | Self::Late(it) | Self::Starved(it) => Some(it),
+            Self::Alive(it) | Self::Busy(it) | Self::Late(it, _) | Self::Starved(it) => Some(it),
             Self::Suspected | Self::Stuck | Self::Gone(_) => None,
         }
     }
@@ -137,7 +137,7 @@ impl Hosted {
 
 /// One node's. At each [`INTERVAL`](crate::settings::heartbeats::INTERVAL), hand in all that has arrived, and
 /// then `tick`. While it [has pulses](Self::has_pulses), do the same with `pulse` at each
-/// [`PULSE`](crate::settings::pulses::PULSE) in between.
+/// [`PULSE`](crate::settings::pulses::PULSE) in between, and with `look_for_pulses` at the [time for that](Self::next_look).
 pub struct Detector {
     replicas_per_heartbeat: usize,
     hosted: BTreeMap<ServiceId, Hosted>,
@@ -211,20 +211,29 @@ impl Detector {
         !self.pulsed.is_empty() || self.peers.pulsing().next().is_some()
     }
 
-    pub fn hear_pulse(&mut self, from: NodeId) {
-        self.peers.hear_pulse(from);
+    pub fn hear_pulse(&mut self, from: NodeId, arrived: Option<Moment>) {
+        self.peers.pulses.hear(from, arrived);
+    }
+
+    /// When a node will be late, if that is before the next pulse is due.
+    pub fn next_look(&self) -> Option<Moment> {
+        self.peers.pulses.next_look()
+    }
+
+    pub fn look_for_pulses(&mut self, now: Moment) {
+        self.peers.count_pulses(now);
     }
 
     /// Returns the nodes to send one to.
-    pub fn pulse(&mut self) -> BTreeSet<NodeId> {
-        self.peers.count_pulses();
+    pub fn pulse(&mut self, now: Moment) -> BTreeSet<NodeId> {
+        self.look_for_pulses(now);
         self.pulsed.keys().copied().collect()
     }
 
     /// `arrived` is when it reached this machine, if that is known.
     pub fn hear(&mut self, from: NodeId, arrived: Option<Moment>, heartbeat: Heartbeat) {
         self.watch_peers();
-        self.hear_pulse(from);
+        self.hear_pulse(from, arrived);
         self.peers.note_cores(from, heartbeat.cores);
         if heartbeat.link_is_full {
             self.peers.note_full_link();

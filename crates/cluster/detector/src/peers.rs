@@ -73,7 +73,7 @@ pub(crate) struct Peers {
     /// A clock that runs only while ticks come.
     awake: Moment,
     evacuations: Evacuations,
-    pulses: Pulses,
+    pub pulses: Pulses,
     /// The nodes whose primaries are not all quiet, as of the last tick.
     urgent: BTreeSet<NodeId>,
     /// Verdicts that have changed, for the caller to take.
@@ -122,6 +122,7 @@ impl Peers {
     /// That node, or this one, is pressed.
     pub fn note_pressure(&mut self, node: NodeId) {
         self.links.entry(node).and_modify(Link::excuse_delay);
+        self.pulses.note_pressure(node);
     }
 
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
@@ -201,19 +202,16 @@ impl Peers {
         self.living().filter(|(_, health)| health.has_pulses()).map(|((_, node), _)| node)
     }
 
-    pub fn hear_pulse(&mut self, node: NodeId) {
-        self.pulses.hear(self.awake, node);
-    }
-
-    pub fn count_pulses(&mut self) {
-        self.pulses.tick(&Vec::from_iter(self.pulsing()));
+    pub fn count_pulses(&mut self, now: Moment) {
+        self.pulses.look(now, &Vec::from_iter(self.pulsing()));
         for (peer, watch) in &mut self.watches {
             if let Some(Verdict::Alive(incarnation) | Verdict::Busy(incarnation)) = watch.verdict
                 && watch.last.is_some_and(Health::has_pulses)
-                && self.pulses.is_late(peer.1)
+                && let Some(grace) = self.pulses.lateness(peer.1)
                 && self.timeouts.after(peer.1, watch.last) == SHORTEST
             {
-                self.changes.push((*peer, *watch.verdict.insert(Verdict::Late(incarnation))));
+                let late = Verdict::Late(incarnation, grace.as_millis().try_into().unwrap_or(u8::MAX));
+                self.changes.push((*peer, *watch.verdict.insert(late)));
             }
         }
     }
@@ -233,7 +231,7 @@ impl Peers {
         self.evacuations.forget_old(self.awake);
         let urgent = self.watches.iter().filter(|(_, watch)| watch.last.is_some_and(Health::is_urgent));
         self.urgent = urgent.map(|((_, node), _)| *node).collect();
-        self.count_pulses();
+        self.count_pulses(now);
         let with_survivors = self.services_with_survivors();
         for (peer, watch) in &mut self.watches {
             let was_lost_before = watch.last.is_none() && with_survivors.contains(&peer.0);

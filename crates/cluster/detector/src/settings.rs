@@ -33,12 +33,15 @@ pub mod pulses {
     pub const BRISK_PACKETS: f64 = 500.0;
     /// They go on for so many intervals after the need, by when a silent replica is suspected and none are expected.
     pub const OUTLAST_BY: u32 = 15;
-    /// Its machine is *late* after this long, or after this many times the longest that its pulses were lately delayed.
-    pub const SOONEST: Duration = ms(50);
+    /// Its machine is *late* when a pulse is overdue by this much, or by this many times the longest that one lately was.
+    pub const GRACE: Duration = ms(40);
     pub const MARGIN: u32 = 4;
     pub const DELAY_COUNTS_FOR: Duration = ms(300_000);
     /// Until it has been watched for this long, it has no record.
     pub const PROBATION: Duration = ms(2000);
+    /// After this long its record is trusted down to that grace, unless it or its observer is pressed.
+    pub const STEADY_AFTER: Duration = ms(5000);
+    pub const GRACE_IF_STEADY: Duration = ms(15);
 }
 
 /// When a machine has too few cores for a primary.

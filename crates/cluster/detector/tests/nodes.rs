@@ -75,7 +75,7 @@ impl Nodes {
                 let at = self.read(to, at);
                 match heartbeat {
                     Some(heartbeat) => self.detectors[to].hear(node(from), Some(at), heartbeat),
-                    None => self.detectors[to].hear_pulse(node(from)),
+                    None => self.detectors[to].hear_pulse(node(from), Some(at)),
                 }
             }
             (0..3).for_each(|index| suspicions.extend(self.tick(index)));
@@ -101,7 +101,7 @@ impl Nodes {
         }
         let sent = match self.steps % IN_AN_INTERVAL {
             0 => Vec::from_iter(detector.tick(now, false).into_iter().map(|(to, it)| (to, Some(it)))),
-            _ => Vec::from_iter(detector.pulse().into_iter().map(|to| (to, None))),
+            _ => Vec::from_iter(detector.pulse(now).into_iter().map(|to| (to, None))),
         };
         for (to, heartbeat) in sent {
             let to = (0..3).find(|other| node(*other) == to).unwrap();
@@ -111,7 +111,7 @@ impl Nodes {
             }
         }
         let changes = detector.changes();
-        self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(_))).count();
+        self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(..))).count();
         let suspected = changes.into_iter().filter(|(_, verdict)| verdict.is_suspicion());
         suspected.map(|(peer, _)| (index, peer.1, detector.cause(peer).unwrap())).collect()
     }
@@ -239,6 +239,20 @@ fn a_brisk_primary_is_late_after_50_ms_once_it_has_a_record() {
     assert!(!Nodes::with_a_brisk_primary_for(2200).is_late_after(40));
     assert!(!Nodes::with_a_brisk_primary_for(1000).is_late_after(150));
     assert!(!Nodes::new([1.0; 3]).is_late_after(150));
+}
+
+#[test]
+fn a_steady_machine_is_late_sooner_unless_it_or_its_observer_is_pressed() {
+    assert!(Nodes::with_a_brisk_primary_for(5200).is_late_after(20));
+    assert!(!Nodes::with_a_brisk_primary_for(5200).is_late_after(10));
+    assert!(!Nodes::with_a_brisk_primary_for(4000).is_late_after(30));
+    for (pressed, calm) in [(0, 0), (1, 0), (0, 7000)] {
+        let mut nodes = Nodes { pressed: Some(pressed), ..Nodes::with_a_brisk_primary_for(5200) };
+        nodes.suspicions_within(100);
+        nodes.pressed = None;
+        nodes.suspicions_within(calm);
+        assert_eq!(nodes.is_late_after(30), calm > 0, "{pressed} {calm}");
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use detector::settings::pulses::{PULSE, SOONEST};
 use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
@@ -11,6 +10,7 @@ use wire::{GatewayId, Term};
 use crate::consensus::Gap;
 use crate::entry::LastEpoch;
 use crate::gone::Gone;
+use crate::local::Late;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
 use crate::part::Part;
@@ -306,9 +306,9 @@ impl Replica {
 
     pub(crate) fn advance_backup(&mut self, now: Moment) {
         if let Some(Following { leader, last_heard, .. }) = self.part.following()
-            && self.local.late == Some((leader.node, false))
+            && let Some(late) = self.local.late.filter(|it| it.node == leader.node && !it.counts)
         {
-            self.local.late = Some((leader.node, self.local.is_due(now, *last_heard + (SOONEST - PULSE))));
+            self.local.late = Some(Late { counts: self.local.is_due(now, *last_heard + late.by), ..late });
         }
         // Its image may be about to run.
         if self.trusted(now).is_none() {

@@ -123,8 +123,8 @@ pub enum Input {
     Suspected(NodeId),
     /// As `Suspected`, of a process that hangs on a machine which is heard. It may only be waiting for its disk.
     Stuck(NodeId),
-    /// Its pulses have stopped. A primary there is suspected once it is as silent itself, and only until it speaks.
-    Late(NodeId),
+    /// Its pulse is so much overdue. A primary there is suspected once it is silent for as long, and only until it speaks.
+    Late(NodeId, Duration),
     /// As `Suspected`, of one that is still heard. A copy from it goes on, since an election may need that.
     Starved(NodeId),
     /// It is heard again. Machines count as alive until they are suspected.

@@ -1,6 +1,7 @@
 //! What a replica has in every role: its log, its disk, what it has been told, and its way out.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
@@ -24,6 +25,15 @@ use crate::{
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
 const MAX_WAITING: usize = 32;
+
+/// A machine whose pulses have stopped.
+#[derive(Clone, Copy)]
+pub(crate) struct Late {
+    pub node: NodeId,
+    pub by: Duration,
+    /// Whether its replica has been silent for as long.
+    pub counts: bool,
+}
 
 pub(crate) struct Local {
     pub config: Config,
@@ -70,8 +80,8 @@ pub(crate) struct Local {
     pub suspected: Vec<NodeId>,
     /// Those of them whose machines are heard.
     pub stuck: Vec<NodeId>,
-    /// The node of the primary that this replica follows or last followed, if it is late, and whether that counts yet.
-    pub late: Option<(NodeId, bool)>,
+    /// The node of the primary that this replica follows or last followed, if it is late.
+    pub late: Option<Late>,
     pub gateways: Vec<GatewayId>,
     /// Those of them that the group enrols though it doesn't use them.
     pub spare_witnesses: Vec<GatewayId>,
@@ -189,7 +199,7 @@ impl Local {
     }
 
     pub fn suspects(&self, node: NodeId) -> bool {
-        self.suspected.contains(&node) || self.late == Some((node, true))
+        self.suspected.contains(&node) || self.late.is_some_and(|it| it.node == node && it.counts)
     }
 
     /// The desired placement, unless the membership was made for a later one.

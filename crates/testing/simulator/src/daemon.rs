@@ -55,7 +55,7 @@ pub fn input(node: NodeId, verdict: Verdict) -> Input {
     match verdict {
         Verdict::Alive(_) => Input::Alive(node),
         Verdict::Busy(_) => Input::Busy(node),
-        Verdict::Late(_) => Input::Late(node),
+        Verdict::Late(_, millis) => Input::Late(node, Duration::from_millis(millis.into())),
         Verdict::Starved(_) => Input::Starved(node),
         Verdict::Suspected => Input::Suspected(node),
         Verdict::Stuck => Input::Stuck(node),
@@ -84,12 +84,9 @@ impl World {
             if self.pulses_since_tick == 0 {
                 self.beat(index, Detector::tick);
             } else {
-                self.machines[index]
-                    .daemon
-                    .detector
-                    .pulse()
-                    .into_iter()
-                    .for_each(|to| self.send_beat(index, to, None));
+                let machine = &mut self.machines[index];
+                let pulsed = machine.daemon.detector.pulse(machine.clock.read(self.now));
+                pulsed.into_iter().for_each(|to| self.send_beat(index, to, None));
             }
             self.pass_verdicts(index);
         }
@@ -136,7 +133,7 @@ impl World {
         for (arrival, from, heartbeat) in machine.daemon.inbox.extract_if(.., |(at, ..)| *at <= self.now) {
             match heartbeat {
                 Some(it) => machine.daemon.detector.hear(nodes[from], Some(machine.clock.read(arrival)), it),
-                None => machine.daemon.detector.hear_pulse(nodes[from]),
+                None => machine.daemon.detector.hear_pulse(nodes[from], Some(machine.clock.read(arrival))),
             }
         }
     }

@@ -133,6 +133,14 @@ impl HeartbeatLoop {
 
     fn after(&mut self, span: Duration, send: fn(&mut Self)) {
         let due = Instant::now() + span;
+        let next_look = |it: &Self| it.detector.next_look().map(|at| Instant::now() + (at - uptime()));
+        while let Some(look) = next_look(self).filter(|at| *at < due) {
+            self.at(look, |it| it.detector.look_for_pulses(uptime()));
+        }
+        self.at(due, send);
+    }
+
+    fn at(&mut self, due: Instant, act: fn(&mut Self)) {
         // Datagrams gather until then: waking for one costs far more than reading it.
         while Instant::now() < due {
             if self.daemon.early_tick.wait(due) {
@@ -141,7 +149,7 @@ impl HeartbeatLoop {
         }
         let woken = Instant::now();
         self.listen();
-        send(self);
+        act(self);
         self.pass_verdicts();
         if due.elapsed() > INTERVAL {
             let _ = self.findings.send(Finding::LateTick(woken - due, woken.elapsed()));
@@ -162,7 +170,7 @@ impl HeartbeatLoop {
 
     fn pulse(&mut self) {
         let now = Instant::now();
-        for node in self.detector.pulse() {
+        for node in self.detector.pulse(uptime()) {
             self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, PULSE_MESSAGE));
         }
         self.socket.flush();
@@ -251,7 +259,7 @@ fn dispatch(
 ) -> Option<()> {
     if let Some(node) = sender.identity.node() {
         match message {
-            PULSE_MESSAGE => detector.hear_pulse(node),
+            PULSE_MESSAGE => detector.hear_pulse(node, arrived),
             _ => detector.hear(node, arrived, postcard::from_bytes(message).ok()?),
         }
     } else {

@@ -10,7 +10,7 @@ mod throttle;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -99,7 +99,7 @@ impl Peers {
         match verdict {
             Verdict::Alive(_) => replica.tell(Input::Alive(node)),
             Verdict::Busy(_) => replica.tell(Input::Busy(node)),
-            Verdict::Late(_) => replica.tell(Input::Late(node)),
+            Verdict::Late(_, millis) => replica.tell(Input::Late(node, Duration::from_millis(millis.into()))),
             Verdict::Starved(_) => replica.tell(Input::Starved(node)),
             Verdict::Suspected => replica.tell(Input::Suspected(node)),
             Verdict::Stuck => replica.tell(Input::Stuck(node)),

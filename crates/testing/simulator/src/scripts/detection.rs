@@ -44,7 +44,10 @@ fn a_primary_that_is_late_with_its_pulses_and_not_with_its_epochs_stays() {
     for (mut world, primary) in brisk_worlds() {
         let (term, node) = (world.oracle.releasing, world.machines[primary].node);
         for backup in (0..3).filter(|it| *it != primary) {
-            let late = crate::machine::Happening::Input(replica::Input::Late(node));
+            let late = crate::machine::Happening::Input(replica::Input::Late(
+                node,
+                detector::settings::pulses::GRACE,
+            ));
             world.happen_after(Duration::ZERO, backup, late);
         }
         world.run_for(2 * SECOND).unwrap();
