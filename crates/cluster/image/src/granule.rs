@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use crate::arena::{Arena, Frame, Home, Writers};
 use crate::changes::Changes;
@@ -29,12 +29,14 @@ pub struct Table {
     frame_count: usize,
     /// How many granules of the live image have this table.
     charges: AtomicU32,
+    /// What [`only_slot`](Self::only_slot) last found, or zero: that slot's departures, and one more than its number.
+    found_in: AtomicU64,
 }
 
 impl Table {
     fn new(entries: Vec<Entry>) -> Self {
         let frame_count = entries.iter().filter(|entry| entry.frame.is_some()).count();
-        Self { entries, frame_count, charges: 0.into() }
+        Self { entries, frame_count, charges: 0.into(), found_in: 0.into() }
     }
 
     pub fn frame_count(&self) -> usize {
@@ -51,6 +53,23 @@ impl Table {
 
     pub fn frames_in(&self, pages: Range<usize>) -> impl Iterator<Item = (usize, &Arc<Frame>)> {
         self.held(pages).filter_map(|page| Some((page, self.frame(page)?)))
+    }
+
+    /// The slot in which all of its frames lie, each in its page's place. A thousand children have the same table, and
+    /// only the first looks at its frames.
+    pub fn only_slot(&self, arena: &Arena) -> Option<usize> {
+        let proof = |slot: usize| u64::from(arena.departures(slot)) << 32 | (slot as u64 + 1);
+        let found_in = self.found_in.load(Ordering::Relaxed);
+        if let Some(slot) = (found_in as u32 as usize).checked_sub(1).filter(|slot| proof(*slot) == found_in)
+        {
+            return Some(slot);
+        }
+        let slot = self.frames().next()?.1.place().slot();
+        self.frames()
+            .all(|(page, it)| (it.place().slot(), it.place().page()) == (slot, page))
+            .then_some(())?;
+        self.found_in.store(proof(slot), Ordering::Relaxed);
+        Some(slot)
     }
 
     /// A table with only these of the pages.
@@ -75,6 +94,7 @@ impl Table {
 
     fn replace(&mut self, page: usize, entry: Entry) -> Option<Arc<Frame>> {
         self.frame_count += usize::from(entry.frame.is_some());
+        *self.found_in.get_mut() = 0;
         let old = std::mem::replace(self.entry(page), entry).frame;
         self.frame_count -= usize::from(old.is_some());
         old
@@ -130,9 +150,12 @@ impl Granule {
         self.home.as_ref().is_some_and(|home| home.slot() == slot)
     }
 
-    /// The slot of its home, if all of its frames lie there.
-    pub fn only_slot(&self) -> Option<usize> {
-        self.home.as_ref().filter(|_| usize::from(self.at_home) == self.table.frame_count).map(Home::slot)
+    /// The slot of its home if it has one, or else of a relative's, if all of its frames lie there.
+    pub fn only_slot(&self, arena: &Arena) -> Option<usize> {
+        match &self.home {
+            Some(home) => (usize::from(self.at_home) == self.table.frame_count).then(|| home.slot()),
+            None => self.table.only_slot(arena),
+        }
     }
 
     fn is_at_home(&self, page: usize, frame: Option<&Frame>) -> bool {

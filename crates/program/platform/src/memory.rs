@@ -28,6 +28,17 @@ pub struct Mapping {
     pub access: Access,
     /// Whether touching a hole in the file is a fault. Otherwise the host fills it with zeros.
     pub traps_holes: bool,
+    pub protected: Protected,
+}
+
+/// Which pages of a new mapping are write-protected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protected {
+    /// That takes 2 ms and 2 MB of page tables for each GB.
+    All,
+    /// None, so the first touch of a page is only a logged fault. Writes must be
+    /// [`Logged`](crate::Tracking::Logged), and scans must not seek [`Unprotected`](crate::Sought::Unprotected) pages.
+    OnceTouched,
 }
 
 impl Access {
@@ -58,7 +69,7 @@ impl Platform {
     /// Replaces whatever was in the range. The host may allow only 65,530 mappings in a process.
     /// `is_running` says whether any of its threads may be.
     pub fn map(&mut self, id: ProcessId, mapping: &Mapping, is_running: bool) -> Result<()> {
-        let Mapping { range, file, offset, access, traps_holes } = mapping;
+        let Mapping { range, file, offset, access, traps_holes, protected } = mapping;
         let (start, length, protection) = (range.start, length_of(range)?, access.protection());
 
         // A running thread must not get at the pages before they are tracked.
@@ -75,7 +86,8 @@ impl Platform {
         if is_tracked {
             self.track(id, |userfault| {
                 userfault.register(range, *traps_holes)?;
-                if access.write { userfault.set_protected(range, true) } else { Ok(()) }
+                let protects = access.write && *protected == Protected::All;
+                if protects { userfault.set_protected(range, true) } else { Ok(()) }
             })?;
         }
         if in_two_steps { self.set_access(id, range, *access) } else { Ok(()) }

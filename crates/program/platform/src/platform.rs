@@ -194,9 +194,9 @@ impl Platform {
         self.board.write(layout::BOARD_WALL as u64, &wall);
     }
 
-    /// How many processes may exist at once.
+    /// How many processes may exist at once, besides a witness.
     pub fn most_processes(&self) -> usize {
-        self.allowance.processes
+        self.allowance.processes.saturating_sub(1).max(1)
     }
 
     /// Makes a process with no memory of the program's, and no carriers.
@@ -246,7 +246,7 @@ impl Platform {
 
     fn free_place(&mut self) -> Result<ProcessId> {
         if self.processes.iter().flatten().filter(|process| !process.is_destroyed).count()
-            > self.most_processes()
+            > self.most_processes() + 1
         {
             return Err(Error::Corrupt("it wants too many processes"));
         }

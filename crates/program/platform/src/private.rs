@@ -7,9 +7,10 @@ use rustix::process::Pid;
 
 use crate::error::{Error, Result};
 use crate::layout::PAGE;
-use crate::memory::{Access, LentFile, length_of};
+use crate::memory::{Access, LentFile, Protected, length_of};
 use crate::platform::{Platform, ProcessId};
 use crate::tracking::Tracking;
+use crate::userfault::Userfault;
 
 /// A read that faults has the host map the file's pages in an aligned block of this size.
 const FAULT_AROUND: u64 = 16 * PAGE;
@@ -25,6 +26,16 @@ pub struct PrivateMapping {
     pub access: Access,
     /// Whether most of its pages will be read. Once writes are tracked, each would be a fault of its own.
     pub is_read_ahead: bool,
+    pub protected: Protected,
+}
+
+impl PrivateMapping {
+    fn protect(&self, userfault: &Userfault) -> io::Result<()> {
+        match self.protected {
+            Protected::All => userfault.set_protected(&self.range, true),
+            Protected::OnceTouched => Ok(()),
+        }
+    }
 }
 
 /// Reads a host process's memory.
@@ -90,7 +101,7 @@ impl Platform {
         // It is still registered.
         self.track(id, |userfault| {
             mapping.copies.iter().try_for_each(|(address, bytes)| userfault.fill(*address, bytes, false))?;
-            userfault.set_protected(&mapping.range, true)
+            mapping.protect(userfault)
         })
     }
 
@@ -115,13 +126,13 @@ impl Platform {
     }
 
     fn track_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {
-        let PrivateMapping { range, source, copies, access, is_read_ahead } = mapping;
+        let PrivateMapping { range, source, copies, access, is_read_ahead, .. } = mapping;
         if source.is_some() && access.write && *is_read_ahead {
             self.read_ahead(id, gaps(range, copies))?;
         }
         if access.write {
             self.track(id, |userfault| {
-                userfault.register(range, false).and_then(|()| userfault.set_protected(range, true))
+                userfault.register(range, false).and_then(|()| mapping.protect(userfault))
             })?;
         }
         Ok(())

@@ -14,6 +14,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::error::{Doing, Result};
+use crate::layout::PAGE;
 
 /// A sparse memfd. Part of it is mapped, and a hole there is filled by being touched.
 pub struct SharedMemory {
@@ -106,6 +107,33 @@ impl SharedMemory {
             Err(rustix::io::Errno::NXIO) => Ok(u64::MAX),
             found => found.doing("search shared memory"),
         }
+    }
+
+    /// Where the first hole is in a range that starts with data, or else its end.
+    pub(crate) fn end_of_data(&self, range: Range<u64>) -> Result<u64> {
+        // Seeking a hole walks all pages up to it, which may lie gigabytes beyond a short range.
+        if range.end - range.start > 64 * PAGE {
+            let hole = rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(range.start));
+            return Ok(hole.doing("search shared memory")?.min(range.end));
+        }
+        for page in range.clone().step_by(PAGE as usize).skip(1) {
+            if self.next_data(page)? > page {
+                return Ok(page);
+            }
+        }
+        Ok(range.end)
+    }
+
+    /// The host takes a page out of one process after another. This returns when it has finished with any that it has
+    /// begun, since it holds a lock meanwhile which adding a mapping takes too.
+    pub(crate) fn await_reclaim(&self) -> Result<()> {
+        let length = PAGE as usize;
+        // SAFETY: the host chooses the address, and nothing refers to the mapping.
+        let mapped = unsafe {
+            rustix::mm::mmap(ptr::null_mut(), length, ProtFlags::empty(), MapFlags::SHARED, &self.file, 0)
+                .and_then(|start| rustix::mm::munmap(start, length))
+        };
+        mapped.doing("map shared memory")
     }
 
     /// How many bytes are not holes.

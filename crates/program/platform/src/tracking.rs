@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use abi::USER_TOP;
 use linux_raw_sys::general::{
-    PAGE_IS_PRESENT, PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg,
+    PAGE_IS_FILE, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region,
+    pm_scan_arg,
 };
 use rustix::process::Pid;
 use zerocopy::IntoBytes;
@@ -45,7 +46,7 @@ impl Tracking {
     /// The best that this host allows for a process.
     pub(crate) fn best_for(process: Pid) -> (Self, Option<FaultLog>) {
         let scans = open_pagemap(process)
-            .and_then(|pagemap| scan(&pagemap, Sought::Written, 0..PAGE, &mut Vec::new()));
+            .and_then(|pagemap| scan(&pagemap, Sought::Unprotected.query(), 0..PAGE, &mut Vec::new()));
         match scans.and_then(|()| FaultLog::open(process, SMALL_RING)) {
             Ok(log) => (Self::Logged, Some(log)),
             Err(_) => (Self::Trapped, None),
@@ -69,9 +70,23 @@ impl Tracker {
         })
     }
 
-    fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
+    /// The runs of pages in a range that the process's page tables lack.
+    pub fn unmapped(&self, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+        let mut present = Vec::new();
+        scan(
+            &self.pagemap,
+            Query { all_of: PAGE_IS_PRESENT, ..Query::default() },
+            range.clone(),
+            &mut present,
+        )?;
+        let starts = [range.start].into_iter().chain(present.iter().map(|run| run.end));
+        let ends = present.iter().map(|run| run.start).chain([range.end]);
+        Ok(starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect())
+    }
+
+    fn take_written(&self, sought: Sought, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
         let earlier = into.len();
-        scan(&self.pagemap, Sought::Written, range, into)?;
+        scan(&self.pagemap, sought.query(), range, into)?;
         // A page that the host was moving as the scan protected it comes back writable, and would never fault again.
         // This protection holds whenever it is given. The pages that the scan did not find have it already.
         self.doubtful(&into[earlier..])?.iter().try_for_each(|run| self.userfault.set_protected(run, true))
@@ -84,7 +99,8 @@ impl Tracker {
         let span = runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let mut safe = Vec::new();
         if pages >= CROWD as u64 && span.end - span.start <= pages * GAP_IN_A_CROWD {
-            scan(&self.pagemap, Sought::PresentAndProtected, span, &mut safe)?;
+            let protected = Query { all_of: PAGE_IS_PRESENT, none_of: PAGE_IS_WRITTEN, ..Query::default() };
+            scan(&self.pagemap, protected, span, &mut safe)?;
         }
         let is_safe = |run: &Range<u64>| {
             safe.get(safe.partition_point(|it| it.end < run.end)).is_some_and(|it| it.start <= run.start)
@@ -107,9 +123,14 @@ impl Protector {
 pub struct Scanner<'a>(&'a Tracker);
 
 impl Scanner<'_> {
-    /// Appends the pages in a range that are not protected, and protects them. No thread may be running there.
-    pub fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
-        self.0.take_written(range, into)
+    /// Appends such pages in a range, and protects them. No thread may be running there.
+    pub fn take_written(
+        &self,
+        sought: Sought,
+        range: Range<u64>,
+        into: &mut Vec<Range<u64>>,
+    ) -> io::Result<()> {
+        self.0.take_written(sought, range, into)
     }
 }
 
@@ -175,38 +196,60 @@ fn open_pagemap(process: Pid) -> io::Result<File> {
     File::open(format!("/proc/{}/pagemap", process.as_raw_pid()))
 }
 
-#[derive(Clone, Copy)]
-enum Sought {
-    /// They are protected too, but for those that the host is moving.
-    Written,
-    PresentAndProtected,
+/// The pages that count as written. A scan protects them too, but for those that the host is moving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sought {
+    /// For mappings that were [all](crate::Protected::All) protected. It finds a page that was written and then
+    /// reclaimed too, and the host has a much faster way for exactly this request.
+    Unprotected,
+    /// For other private mappings: the unprotected pages that are not the file's. The host never drops one.
+    Copied,
+    /// For other shared mappings: the unprotected pages that are there. The host may have dropped one without a
+    /// trace, which only a [`Witness`](crate::Witness) shows.
+    Touched,
+}
+
+/// A request's flags, and categories of pages.
+#[derive(Clone, Copy, Default)]
+struct Query {
+    flags: u32,
+    all_of: u32,
+    any_of: u32,
+    none_of: u32,
+}
+
+impl Sought {
+    fn query(self) -> Query {
+        // A page that is being moved counts as swapped.
+        let is_there = PAGE_IS_PRESENT | PAGE_IS_SWAPPED;
+        let (any_of, none_of) = match self {
+            Self::Unprotected => (0, 0),
+            Self::Copied => (is_there, PAGE_IS_FILE),
+            Self::Touched => (is_there, 0),
+        };
+        Query { flags: PM_SCAN_WP_MATCHING, all_of: PAGE_IS_WRITTEN, any_of, none_of }
+    }
 }
 
 /// Appends the runs of such pages in a range.
-fn scan(pagemap: &File, sought: Sought, mut range: Range<u64>, runs: &mut Vec<Range<u64>>) -> io::Result<()> {
-    let (flags, wanted, unwanted) = match sought {
-        // The host has a much faster way for exactly this request. It finds a page that was written and then
-        // reclaimed too.
-        Sought::Written => (PM_SCAN_WP_MATCHING, PAGE_IS_WRITTEN, 0),
-        Sought::PresentAndProtected => (0, PAGE_IS_PRESENT, PAGE_IS_WRITTEN),
-    };
+fn scan(pagemap: &File, query: Query, mut range: Range<u64>, runs: &mut Vec<Range<u64>>) -> io::Result<()> {
     // Each request ends with a flush of the TLB, on every core that runs the process.
     let most = ((range.end - range.start) / PAGE).div_ceil(2).clamp(2, 512) as usize;
     let mut regions = vec![page_region { start: 0, end: 0, categories: 0 }; most];
     while !range.is_empty() {
         let mut request = pm_scan_arg {
             size: size_of::<pm_scan_arg>() as u64,
-            flags: flags.into(),
+            flags: query.flags.into(),
             start: range.start,
             end: range.end,
             walk_end: 0,
             vec: regions.as_mut_ptr() as u64,
             vec_len: regions.len() as u64,
             max_pages: 0,
-            category_inverted: unwanted.into(),
-            category_mask: (wanted | unwanted).into(),
-            category_anyof_mask: 0,
-            return_mask: wanted.into(),
+            category_inverted: query.none_of.into(),
+            category_mask: (query.all_of | query.none_of).into(),
+            category_anyof_mask: query.any_of.into(),
+            return_mask: query.all_of.into(),
         };
         // SAFETY: this request takes a `pm_scan_arg`, and fills at most `vec_len` regions.
         let found = unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut request) };
@@ -284,7 +327,9 @@ mod tests {
             pages.iter().for_each(write);
             // On one core, this is the mover's turn.
             thread::sleep(Duration::from_millis(1));
-            tracker.take_written(pages[0]..pages[at_once - 1] + PAGE, &mut written).unwrap();
+            tracker
+                .take_written(Sought::Unprotected, pages[0]..pages[at_once - 1] + PAGE, &mut written)
+                .unwrap();
         }
         drop(going);
         mover.join().unwrap();

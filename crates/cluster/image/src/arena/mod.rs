@@ -94,6 +94,8 @@ struct Slot {
     attached: bool,
     takes_spills: bool,
     pins: u32,
+    /// How many frames have moved out.
+    departures: u32,
 }
 
 impl Ledger {
@@ -221,6 +223,11 @@ impl Arena {
     pub fn used_pages(&self, slot: usize) -> Option<Bitmap> {
         let ledger = self.ledger();
         (!ledger.slots[slot].takes_spills).then(|| ledger.slots[slot].used)
+    }
+
+    /// While this stays the same, no frame has moved out of the slot.
+    pub fn departures(&self, slot: usize) -> u32 {
+        self.ledger().slots[slot].departures
     }
 
     /// Spares some pages in a row their faults.
@@ -452,6 +459,10 @@ impl Frame {
 
     /// Moves out of a home whose granule wants the place for other bytes.
     fn move_out(&self) {
+        let mut ledger = self.arena.ledger();
+        let departures = &mut ledger.slots[self.place().slot()].departures;
+        *departures = departures.wrapping_add(1);
+        drop(ledger);
         self.place.store(self.arena.spill(self.bytes()).0, Ordering::SeqCst);
     }
 

@@ -53,8 +53,8 @@ impl Image {
 
     /// For whole pages within one granule of an object in memory.
     pub fn lay_out(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
-        match self.plain_offset(object, &bytes) {
-            Some(offset) => Layout { offset: Some(offset), ..Layout::default() },
+        match self.lay_out_plainly(object, &bytes) {
+            Some(layout) => layout,
             None => match self.lay_out_by_frames(object, bytes.clone(), HOLES_FOR_A_PAGE) {
                 own if own.to_copy.is_empty() => own,
                 own => self
@@ -74,13 +74,14 @@ impl Image {
     }
 
     /// Most granules of a heap are dense, and lie in a home that holds nothing else. That takes no look at their frames.
-    fn plain_offset(&self, object: ObjectId, bytes: &Range<u64>) -> Option<u64> {
+    fn lay_out_plainly(&self, object: ObjectId, bytes: &Range<u64>) -> Option<Layout> {
         let granule = self.contents.granules.get(&(object, bytes.start / PAGE))?;
-        let (slot, count) = (granule.only_slot()?, granule.table().frame_count());
-        let is_plain = bytes.end - bytes.start == GRANULE
-            && count * HOLES_FOR_A_PAGE >= GRANULE_PAGES as usize - count
-            && self.contents.arena.used_pages(slot)?.count() == count;
-        is_plain.then_some(slot as u64 * GRANULE)
+        let (arena, count) = (&self.contents.arena, granule.table().frame_count());
+        let is_dense = count * HOLES_FOR_A_PAGE >= GRANULE_PAGES as usize - count;
+        let slot = (is_dense && bytes.end - bytes.start == GRANULE).then(|| granule.only_slot(arena))??;
+        (arena.used_pages(slot)?.count() == count).then_some(())?;
+        let pin = (!granule.is_at_home_in(slot)).then(|| Arc::new(Pin::new(arena, slot)) as Hold);
+        Some(Layout { offset: Some(slot as u64 * GRANULE), pin, ..Layout::default() })
     }
 
     fn lay_out_by_frames(&self, object: ObjectId, bytes: Range<u64>, holes_for_a_page: usize) -> Layout {
@@ -214,7 +215,7 @@ mod tests {
     #[test]
     fn the_quick_way_agrees_with_a_look_at_every_frame() {
         let (mut random, mut image) = (StdRng::seed_from_u64(1), Image::new().unwrap());
-        let (mut pins, mut exports, mut plain) = (Vec::new(), Vec::new(), 0);
+        let (mut pins, mut exports, mut plain, mut inherited) = (Vec::new(), Vec::new(), 0, 0);
         image.create(ObjectId(0)).unwrap();
         image.cut(1);
         image.settle(1);
@@ -238,13 +239,14 @@ mod tests {
                 _ => image.write(object, at, &step.to_le_bytes()).unwrap(),
             }
             for object in image.objects() {
-                let Some(offset) = image.plain_offset(object, &(0..GRANULE)) else { continue };
+                let Some(quick) = image.lay_out_plainly(object, &(0..GRANULE)) else { continue };
                 let layout = image.lay_out_by_frames(object, 0..GRANULE, HOLES_FOR_A_PAGE);
-                assert!(layout.offset == Some(offset) && layout.to_copy.is_empty() && layout.pin.is_none());
-                plain += 1;
+                assert!(layout.offset == quick.offset && layout.to_copy.is_empty());
+                assert_eq!(layout.pin.is_some(), quick.pin.is_some());
+                (plain, inherited) = (plain + 1, inherited + u32::from(quick.pin.is_some()));
             }
         }
-        assert!(plain > 500, "{plain}");
+        assert!(plain > 500 && inherited > 100, "{plain}, {inherited}");
     }
 
     #[test]

@@ -64,17 +64,9 @@ impl Kernel {
         mapping: Mapping,
         is_write: bool,
     ) -> Option<Mapping> {
-        let area = self
-            .memory
-            .area_at(space, addr)
-            .filter(|it| it.is_shared() && it.protection.contains(Protection::WRITE));
-        let Some(Body::Regular(file)) = area.and_then(|area| Some(self.files.open[area.view?.file].body))
-        else {
-            return Some(mapping);
-        };
-        let Mapping { range, protection, backing, offset } = mapping;
-        let (all, id) = (pages_of(offset..offset + (range.end - range.start)), file.0);
-        let page = all.start + (addr - range.start) / PAGE_SIZE;
+        let Some(id) = self.file_written_at(space, addr) else { return Some(mapping) };
+        let all = pages_of(mapping.offset..mapping.offset + (mapping.range.end - mapping.range.start));
+        let page = all.start + (addr - mapping.range.start) / PAGE_SIZE;
         if is_write && self.fs.unallocated(id, &(page..page + 1)) > 0 {
             // Each fault makes a mapping on the host, so a file that is being filled in order gets more at once.
             let before = self.fs.extents_from(id, page.saturating_sub(1)).next().filter(|it| it.end == page);
@@ -82,6 +74,28 @@ impl Kernel {
             let mut ends = [all.end.min(page + ahead), page + 1].into_iter();
             ends.find(|&end| self.fs.allocate(id, page..end, disk_limit).is_ok())?;
         }
+        Some(self.narrowed_to_extent((space, addr), mapping, is_write))
+    }
+
+    fn file_written_at(&self, space: SpaceId, addr: GuestAddr) -> Option<InodeId> {
+        let area = self
+            .memory
+            .area_at(space, addr)
+            .filter(|it| it.is_shared() && it.protection.contains(Protection::WRITE));
+        if let Body::Regular(file) = self.files.open[area?.view?.file].body { Some(file.0) } else { None }
+    }
+
+    /// As `allocated_part`, but it allocates nothing.
+    pub fn narrowed_to_extent(
+        &self,
+        (space, addr): (SpaceId, GuestAddr),
+        mapping: Mapping,
+        is_write: bool,
+    ) -> Mapping {
+        let Some(id) = self.file_written_at(space, addr) else { return mapping };
+        let Mapping { range, protection, backing, offset } = mapping;
+        let all = pages_of(offset..offset + (range.end - range.start));
+        let page = all.start + (addr - range.start) / PAGE_SIZE;
         let for_reading = protection.difference(Protection::WRITE) | Protection::READ;
         let block = page - page % BLOCK_PAGES..page - page % BLOCK_PAGES + BLOCK_PAGES;
         let (pages, protection) = match self.fs.extents_from(id, page).next() {
@@ -91,12 +105,7 @@ impl Kernel {
         };
         let (first, end) = (pages.start.max(all.start), pages.end.min(all.end));
         let address_of = |page: u64| range.start + (page - all.start) * PAGE_SIZE;
-        Some(Mapping {
-            range: address_of(first)..address_of(end),
-            protection,
-            backing,
-            offset: first * PAGE_SIZE,
-        })
+        Mapping { range: address_of(first)..address_of(end), protection, backing, offset: first * PAGE_SIZE }
     }
 }
 

@@ -9,7 +9,7 @@ use state::ObjectId;
 
 use super::comparing::Occasion;
 use super::dirty::{HotPages, Taken};
-use super::mappings::PageName;
+use super::mappings::{HostMapping, PageName, runs_of};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 
@@ -90,6 +90,7 @@ impl Memory {
             .into_iter()
             .try_for_each(|space| self.collect_from(space, Occasion::Cut))?;
         self.dirty.note_suspects_charged();
+        self.settle_doubts()?;
         let dirty = self.dirty.take_all_dirty();
         self.ship(dirty, None, Occasion::Cut)?;
         debug_assert_eq!(self.dirty.unshipped_bytes(), 0);
@@ -114,9 +115,10 @@ impl Memory {
                 (Vec::new(), suspects)
             }
             Tracking::Logged if self.platform.take_unlogged_faults(process)? || has_lost_some => {
-                (self.scan(process, [EVERYWHERE].into_iter())?, Vec::new())
+                self.mappings.wide_in(space).for_each(|mapping| self.dirty.doubt(mapping));
+                (self.scan(space, [EVERYWHERE].into_iter())?, Vec::new())
             }
-            Tracking::Logged => self.find_written(space, &suspects, &hot)?,
+            Tracking::Logged => self.find_written(space, suspects, &hot)?,
         };
 
         let written = hot.with_written(scanned.into_iter().chain(unprotected.iter().copied()));
@@ -126,6 +128,37 @@ impl Memory {
         let cooled = hot.cool(&verdicts);
         self.dirty.give_back(space, hot);
         self.protect(process, &cooled)
+    }
+
+    /// For a space that has stopped for good: marks what it has written through these mappings of live pages as dirty,
+    /// and protects that again.
+    pub(super) fn collect_last_writes(
+        &mut self,
+        space: SpaceId,
+        mappings: &[HostMapping],
+    ) -> Result<(), Error> {
+        let process = self.mappings.process_of(space)?;
+        self.gather_suspects(space, mappings)?;
+        if self.platform.take_unlogged_faults(process)? {
+            self.dirty.suspects_mut(space).add_lost(1);
+        }
+        let written = if self.dirty.has_lost_some(space) {
+            mappings.iter().for_each(|mapping| self.dirty.doubt(mapping));
+            self.scan(space, runs_of(mappings))?
+        } else {
+            Vec::new()
+        };
+        let is_there = |page: &u64| {
+            mappings
+                .get(mappings.partition_point(|it| it.range.end <= *page))
+                .is_some_and(|it| it.range.start <= *page)
+        };
+        let mut suspects = Vec::from_iter(self.dirty.suspects_of(space).0.filter(is_there));
+        suspects.sort_unstable();
+        self.protect(process, &suspects)?;
+        suspects.extend(written);
+        self.dirty.mark_dirty(self.mappings.writable_pages(space, suspects).map(|(_, page)| page));
+        Ok(())
     }
 
     /// Ships the pages at some rising addresses, as far as they can be written, and says which have changed.
@@ -153,6 +186,7 @@ impl Memory {
     }
 
     pub(super) fn collect_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
+        self.mark_doubted(object, &bytes)?;
         let dirty = self.dirty.take_dirty(object, bytes);
         self.ship(dirty, None, Occasion::BetweenCuts)
     }

@@ -126,7 +126,8 @@ impl Memory {
         has_company: bool,
     ) -> Result<(), Error> {
         let (range, access) = (mapping.range.clone(), Access { write: mapping.is_writable, execute });
-        let on_host = platform::Mapping { range, file, offset, access, traps_holes: mapping.traps_holes() };
+        let (traps_holes, protected) = (mapping.traps_holes(), mapping.protected());
+        let on_host = platform::Mapping { range, file, offset, access, traps_holes, protected };
         self.platform.map(self.mappings.process_of(space)?, &on_host, has_company)?;
         self.forget_mappings(space, on_host.range)?;
         self.mappings.insert(space, mapping);

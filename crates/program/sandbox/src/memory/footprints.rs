@@ -84,7 +84,7 @@ impl Footprint {
             postcard::from_bytes(image.record(key_of(space))?).ok()?;
         (image.contains(space.object()) && !image.is_file(space.object())).then_some(())?;
         let mut end = 0;
-        let is_possible = |CachedMapping { range, origin, is_writable }: &CachedMapping| {
+        let is_possible = |CachedMapping { range, origin, is_writable, .. }: &CachedMapping| {
             let fits = end <= range.start && range.start < range.end && range.end <= USER_TOP.0;
             end = end.max(range.end);
             fits && (range.start | range.end).is_multiple_of(PAGE)
@@ -157,7 +157,7 @@ impl Memory {
         for mapping in self
             .mappings
             .overlapping(space, &EVERYWHERE)
-            .filter(|it| !it.is_demand_filled())
+            .filter(|it| !it.is_demand_filled() && !it.is_wide)
             .take(MOST_MAPPINGS)
         {
             let (range, is_writable) = (mapping.range.clone(), mapping.is_writable);
@@ -169,7 +169,7 @@ impl Memory {
                 }
                 (mappings::Kind::Live { object, .. }, _) if object != space.object() => continue,
                 (mappings::Kind::Blob, origin) => origin,
-                (_, origin) => Origin { shift: None, ..origin },
+                (_, origin) => Origin { shift: None, live: None, ..origin },
             };
             // Code goes on beneath its overlays.
             let meets = |end| match origin.is_private() {
@@ -182,7 +182,7 @@ impl Memory {
                 {
                     last.range.end = range.end
                 }
-                _ => footprint.mappings.push(CachedMapping { range, origin, is_writable }),
+                _ => footprint.mappings.push(CachedMapping { range, origin, is_writable, is_wide: false }),
             }
             code_end = mapping.range.end;
         }

@@ -10,17 +10,18 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use image::{Bitmap, GRANULE, Image, PAGE};
+use kernel::SpaceId;
 use platform::SharedMemory;
 use state::ObjectId;
 
+use super::mappings::PageName;
 use super::pages_of;
+use super::stretches::{STRETCHES, Stretches};
 use crate::Error;
 
-const SIZE: u64 = 1 << 40;
+pub(super) const SIZE: u64 = 1 << 40;
 /// The start of the memfd holds overlays.
 pub(super) const OVERLAYS: Range<u64> = 0..32 * GRANULE;
-/// Granules of a heap get their slots in blocks of this size, so that one host mapping can cover them.
-pub(super) const LONGEST_RUN: u64 = 16 * GRANULE;
 /// Freeing more pages than this is left to another thread.
 const FEW: usize = 256;
 
@@ -37,15 +38,19 @@ pub(super) struct Granule {
     /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
     filled: Bitmap,
     is_own_memory: bool,
+    /// Whether a wide mapping may have written it. From then on, a page that is not in the witness may have a write
+    /// that no process's page tables show.
+    is_witnessed: bool,
 }
 
-/// Invariant: each slot below `unused` is one granule's, free, or being erased.
+/// Invariant: each slot below `unused` is one granule's, free, or being erased. The stretches lie above.
 pub(super) struct Live {
     memory: Arc<SharedMemory>,
     granules: BTreeMap<GranuleName, Granule>,
     /// Slots that are all hole, and where those begin that were never used.
     free: Vec<u64>,
     unused: u64,
+    stretches: Stretches,
     erased: (Sender<u64>, Receiver<u64>),
 }
 
@@ -53,15 +58,23 @@ pub(super) fn granule_start(offset: u64) -> u64 {
     offset - offset % GRANULE
 }
 
+fn names_in(object: ObjectId, bytes: &Range<u64>) -> Range<GranuleName> {
+    (object, granule_start(bytes.start))..(object, bytes.end.max(bytes.start))
+}
+
 /// A page's place in its granule.
 pub(super) fn position(offset: u64) -> usize {
     (offset % GRANULE / PAGE) as usize
 }
 
+fn offsets_of(start: u64, positions: Range<usize>) -> Range<u64> {
+    start + positions.start as u64 * PAGE..start + positions.end as u64 * PAGE
+}
+
 /// Its pages are named by their offsets in the object, and ranges are of whole pages.
 impl Granule {
     fn new(slot: u64, absent: Bitmap) -> Self {
-        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false }
+        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false, is_witnessed: false }
     }
 
     pub fn place(&self, offset: u64) -> u64 {
@@ -77,7 +90,16 @@ impl Granule {
     }
 
     pub fn lacks_any(&self, pages: Range<u64>) -> bool {
-        pages_of(pages).any(|offset| self.is_absent(offset))
+        !self.absent.is_empty() && pages_of(pages).any(|offset| self.is_absent(offset))
+    }
+
+    /// By their offsets, given where the granule starts.
+    pub fn absent_runs(&self, start: u64) -> impl Iterator<Item = Range<u64>> {
+        self.absent.set_runs().map(move |run| offsets_of(start, run))
+    }
+
+    pub fn is_witnessed(&self) -> bool {
+        self.is_witnessed
     }
 
     pub fn is_filled(&self, offset: u64) -> bool {
@@ -126,6 +148,7 @@ impl Live {
             granules: BTreeMap::new(),
             free: Vec::new(),
             unused: OVERLAYS.end,
+            stretches: Stretches::default(),
             erased: channel(),
         })
     }
@@ -163,9 +186,8 @@ impl Live {
         offset: u64,
     ) -> Result<&mut Granule, Error> {
         let start = granule_start(offset);
-        self.add_run(image, object, start);
         if !self.granules.contains_key(&(object, start)) {
-            let granule = Granule::new(self.take_slot()?, image.pages_held(object, start));
+            let granule = Granule::new(self.take_slot((object, start))?, image.pages_held(object, start));
             self.granules.insert((object, start), granule);
         }
         Ok(self.granules.get_mut(&(object, start)).expect("it is there"))
@@ -173,41 +195,90 @@ impl Live {
 
     /// Adds a granule of a space's own memory. It is all holes, and the caller fills it.
     pub fn add_own(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
-        let granule = Granule { is_own_memory: true, ..Granule::new(self.take_slot()?, Bitmap::default()) };
+        let slot = self.take_slot((object, start))?;
+        let granule = Granule { is_own_memory: true, ..Granule::new(slot, Bitmap::default()) };
         let old = self.granules.insert((object, start), granule);
         debug_assert!(old.is_none());
         Ok(())
     }
 
-    fn take_slot(&mut self) -> Result<u64, Error> {
-        self.free.extend(self.erased.1.try_iter());
+    fn take_slot(&mut self, name: GranuleName) -> Result<u64, Error> {
+        self.take_back_erased();
+        if let Some(slot) = self.stretches.take_slot(name) {
+            return Ok(slot);
+        }
         let slot = self.free.pop().unwrap_or(self.unused);
         self.unused = self.unused.max(slot + GRANULE);
-        Ok((self.unused <= SIZE).then_some(slot).ok_or(image::Error::Full)?)
+        Ok((self.unused <= STRETCHES.start).then_some(slot).ok_or(image::Error::Full)?)
     }
 
-    /// Gives the granules of a run slots in their order, if the image has them all and none is live.
-    fn add_run(&mut self, image: &Image, object: ObjectId, offset: u64) {
-        let first = offset - offset % LONGEST_RUN;
-        let starts = (first..first + LONGEST_RUN).step_by(GRANULE as usize);
-        if self.unused < SIZE / 2
-            && !image.is_file(object)
-            && self.first_from((object, first)).is_none_or(|name| name >= (object, first + LONGEST_RUN))
-            && starts.clone().all(|start| !image.pages_held(object, start).is_empty())
+    fn take_back_erased(&mut self) {
+        for slot in self.erased.1.try_iter() {
+            if STRETCHES.contains(&slot) { self.stretches.give_back(slot) } else { self.free.push(slot) }
+        }
+    }
+
+    pub fn stretches(&self) -> &Stretches {
+        &self.stretches
+    }
+
+    /// Has the granules around an offset lie in order from now on, if there is room. One of them must be added next.
+    pub fn reserve_stretch(&mut self, object: ObjectId, offset: u64, user: SpaceId) {
+        if self.get(object, offset).is_none() {
+            self.take_back_erased();
+            self.stretches.reserve(object, offset, user);
+        }
+    }
+
+    /// Those that have some of an object's bytes, with their starts.
+    pub fn granules_in(&self, object: ObjectId, bytes: &Range<u64>) -> impl Iterator<Item = (u64, &Granule)> {
+        self.granules.range(names_in(object, bytes)).map(|(&(_, start), granule)| (start, granule))
+    }
+
+    /// Whether any page in a range of whole ones is absent from its granule.
+    pub fn lacks_any(&self, object: ObjectId, pages: &Range<u64>) -> bool {
+        self.granules_in(object, pages)
+            .any(|(start, it)| it.lacks_any(pages.start.max(start)..pages.end.min(start + GRANULE)))
+    }
+
+    /// Adds every granule that has some of these bytes. Gives the part of them around `offset` that lies in order.
+    pub fn add_run(
+        &mut self,
+        image: &Image,
+        (object, offset): PageName,
+        bytes: &Range<u64>,
+    ) -> Result<Range<u64>, Error> {
+        let mut starts = (granule_start(bytes.start)..bytes.end).step_by(GRANULE as usize);
+        if self.granules_in(object, bytes).count() < starts.clone().count() {
+            starts.try_for_each(|start| self.get_or_add(image, object, start).map(drop))?;
+        }
+        let shift =
+            self.get(object, offset).expect("it is among the bytes").place(offset).wrapping_sub(offset);
+        let mut run = bytes.clone();
+        for (start, _) in
+            self.granules_in(object, bytes).filter(|(start, it)| it.slot.wrapping_sub(*start) != shift)
         {
-            for start in starts {
-                let (slot, absent) = (self.unused, image.pages_held(object, start));
-                self.granules.insert((object, start), Granule::new(slot, absent));
-                self.unused += GRANULE;
+            if start < offset { run.start = start + GRANULE } else { run.end = run.end.min(start) }
+        }
+        Ok(run)
+    }
+
+    /// For bytes that a wide mapping is about to show. Gives the places of the pages to enter in the witness first.
+    pub fn begin_witnessing(&mut self, object: ObjectId, bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let mut places = Vec::new();
+        for (_, granule) in self.granules.range_mut(names_in(object, bytes)) {
+            if !std::mem::replace(&mut granule.is_witnessed, true) {
+                places.extend(granule.filled.set_runs().map(|run| offsets_of(granule.slot, run)));
             }
         }
+        places
     }
 
     /// The granules that overlap some bytes, and their parts of them.
     pub fn overlapping(&self, object: ObjectId, bytes: &Range<u64>) -> Vec<Range<u64>> {
-        let names =
-            self.granules.range((object, granule_start(bytes.start))..(object, bytes.end.max(bytes.start)));
-        let parts = names.map(|(&(_, start), _)| bytes.start.max(start)..bytes.end.min(start + GRANULE));
+        let parts = self
+            .granules_in(object, bytes)
+            .map(|(start, _)| bytes.start.max(start)..bytes.end.min(start + GRANULE));
         parts.filter(|part| !part.is_empty()).collect()
     }
 
@@ -231,7 +302,9 @@ impl Live {
             Vec::from_iter(self.granules.values().map(|it| it.slot).chain(self.free.iter().copied()));
         slots.sort_unstable();
         assert!(slots.is_sorted_by(|slot, next| slot + GRANULE <= *next));
-        assert!(slots.iter().all(|slot| (OVERLAYS.end..self.unused).contains(slot)));
+        assert!(
+            slots.iter().all(|it| (OVERLAYS.end..self.unused).contains(it) || self.stretches.is_taken(*it))
+        );
     }
 
     /// Frees granules that nothing maps any more.
@@ -271,7 +344,8 @@ mod tests {
     #[test]
     fn a_large_heap_lies_in_order_whatever_was_touched_first() {
         let (mut image, mut live, heap) = (Image::new().unwrap(), Live::new().unwrap(), ObjectId(1));
-        let starts = (0..LONGEST_RUN).step_by(GRANULE as usize);
+        let starts = (0..16 * GRANULE).step_by(GRANULE as usize);
+        live.reserve_stretch(heap, 5 * GRANULE, SpaceId(2));
         image.create(heap).unwrap();
         starts.clone().for_each(|start| image.write(heap, start, b"held").unwrap());
         let first = live.get_or_add(&image, heap, 5 * GRANULE).unwrap().slot - 5 * GRANULE;

@@ -1,5 +1,6 @@
 //! Faults that are served with live pages: mapping their granules, and bringing absent pages from the image.
 
+use std::io;
 use std::ops::Range;
 
 use image::{GRANULE, PAGE, on_cores};
@@ -7,7 +8,7 @@ use platform::Tracking;
 use state::ObjectId;
 
 use super::live::{Granule, granule_start};
-use super::mappings::{HostMapping, Kind, intersection, runs_of};
+use super::mappings::{HostMapping, intersection};
 use super::policy::{Fault, LivePlan, Outcome};
 use super::{Memory, pages_of};
 use crate::Error;
@@ -23,45 +24,45 @@ impl Memory {
             }
             self.live.add_own(object, start)?;
         }
-        if is_write {
-            self.unmap_read_only_run(fault, plan.run)?;
-        } else if let Some(ahead) = plan.read_only_ahead {
-            self.map_read_only(fault, ahead, plan.run)?;
-        }
         // Once a mapping has nothing more to get from the image, the host can fill its holes without us.
         // And a hole in a file is mapped read-only until it is first written, as is data among many holes.
-        let is_outdated =
-            |it: &&HostMapping| it.traps_holes() && !self.must_trap_holes(it) || is_write && !it.is_writable;
+        let is_outdated = |it: &&HostMapping| {
+            it.traps_holes()
+                && it.live_bytes().is_some_and(|(object, pages)| !self.must_trap_holes(object, &pages))
+                || is_write && !it.is_writable
+        };
         if let Some(mapping) = self.mappings.at(space, page).filter(is_outdated) {
             self.unmap(space, intersection(&mapping.range, &fault.area))?;
         }
         if self.mappings.at(space, page).is_none() {
-            self.map_live(fault, plan.run)?;
+            self.map_live(fault, plan)?;
         }
         match self.mappings.at(space, page).filter(|it| it.traps_holes()) {
-            Some(mapping) => self.fill_around(fault, &mapping.clone(), plan),
+            Some(mapping) => self.fill_around(fault, &mapping.granule_at(page), plan),
             None => Ok(Outcome::default()),
         }
     }
 
-    fn must_trap_holes(&self, mapping: &HostMapping) -> bool {
-        let Some((object, start)) = mapping.first_live_page() else { return false };
-        // Only granules that lack nothing are in a run.
-        let length = (mapping.range.end - mapping.range.start).min(GRANULE - start % GRANULE);
-        self.platform.tracking() == Tracking::Trapped
-            || self.live.get(object, start).is_some_and(|it| it.lacks_any(start..start + length))
+    fn must_trap_holes(&self, object: ObjectId, pages: &Range<u64>) -> bool {
+        self.platform.tracking() == Tracking::Trapped || self.live.lacks_any(object, pages)
     }
 
-    fn map_live(&mut self, fault: &Fault, longest_run: u64) -> Result<(), Error> {
+    fn map_live(&mut self, fault: &Fault, plan: &LivePlan) -> Result<(), Error> {
         let object = fault.object;
+        if plan.takes_a_stretch && !fault.is_in_own_memory() {
+            self.live.reserve_stretch(object, fault.offset, fault.space);
+        }
+        let may_be_wide = plan.wide > 0 && self.platform.tracking() == Tracking::Logged;
+        if may_be_wide && !fault.is_in_own_memory() && self.map_wide_live(fault, plan.wide)? {
+            return Ok(());
+        }
         self.live.get_or_add(&self.image, object, fault.offset)?;
-        let range = self.live_run(fault, longest_run);
-        let offset = fault.offset_of(range.start);
-        let place = self.live.get(object, offset).expect("all of a run is live").place(offset);
+        let range = self.live_run(fault, plan.run);
+        let pages = fault.offset_of(range.start)..fault.offset_of(range.end);
+        let place = self.live.get(object, pages.start).expect("all of a run is live").place(pages.start);
         self.accounting.add_live_bytes(range.end - range.start);
-        let mut mapping =
-            HostMapping::new(range, Kind::Live { object, offset, traps_holes: false }, fault.access.write);
-        mapping.kind = Kind::Live { object, offset, traps_holes: self.must_trap_holes(&mapping) };
+        let traps_holes = self.must_trap_holes(object, &pages);
+        let mapping = HostMapping::of_live(range, (object, pages.start), place, fault.access, traps_holes);
         let file = self.lent_live()?;
         self.map_shared(fault.space, mapping, (file, place), fault.access.execute, fault.has_company)
     }
@@ -83,42 +84,7 @@ impl Memory {
         run
     }
 
-    /// Maps the fault's granule of a shared heap for reading, and those above and then below it, until the space has
-    /// about `ahead` more mappings.
-    fn map_read_only(&mut self, fault: &Fault, ahead: usize, longest_run: u64) -> Result<(), Error> {
-        let (enough, most_looks) =
-            (self.mappings.len() + ahead, 2 * self.policy.tuning().most_read_only_at_once);
-        let [above, below] =
-            [fault.page..fault.area.end, fault.area.start..fault.page].map(|it| it.step_by(GRANULE as usize));
-        for page in above.chain(below).take(most_looks) {
-            if self.mappings.len() > enough {
-                break;
-            }
-            if self.stats().may_map_read_only(fault, page) {
-                let mut read = Fault { page, offset: fault.offset_of(page), ..fault.clone() };
-                read.access.write = false;
-                self.map_live(&read, longest_run)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// For a write there, which then maps the whole run again.
-    fn unmap_read_only_run(&mut self, fault: &Fault, longest: u64) -> Result<(), Error> {
-        if self.platform.tracking() == Tracking::Trapped
-            || self.mappings.at(fault.space, fault.page).is_none_or(|it| it.is_writable)
-            || !self.stats().is_shared_heap(fault)
-        {
-            return Ok(());
-        }
-        let is_for_reading = |it: &HostMapping| !it.is_writable && it.first_live_page().is_some();
-        let mappings = self.mappings.within(fault.space, &fault.block(longest), is_for_reading);
-        runs_of(&mappings)
-            .find(|run| run.contains(&fault.page))
-            .map_or(Ok(()), |run| self.unmap(fault.space, run))
-    }
-
-    /// Makes the page that has faulted exist, and some around it.
+    /// Makes the page that has faulted exist, and some around it. The mapping lies within a granule.
     fn fill_around(
         &mut self,
         fault: &Fault,
@@ -156,20 +122,23 @@ impl Memory {
         }
         self.unprotect(fault, mapping, &plan.fill)?;
         let is_in_a_shared_heap = object == fault.object && self.stats().is_shared_heap(fault);
-        let was_cold = pages.len() == 1 && is_absent(&page) && is_in_a_shared_heap;
+        // A wide mapping traps all of its holes for as long as one page is absent.
+        let was_cold = (pages.len() == 1 && is_absent(&page) || mapping.is_wide) && is_in_a_shared_heap;
         if was_cold && plan.bulk_granules > 0 {
-            self.fill_in_bulk(object, plan.bulk_granules)?;
+            self.fill_in_bulk(fault, plan)?;
         }
         Ok(Outcome { read_ahead: Some(plan.fill.clone()), was_cold, ..Outcome::default() })
     }
 
     /// Completes some granules of a shared heap: first those that the program has touched, which may be all that it needs.
-    fn fill_in_bulk(&mut self, object: ObjectId, granules: usize) -> Result<(), Error> {
+    fn fill_in_bulk(&mut self, fault: &Fault, plan: &LivePlan) -> Result<(), Error> {
+        let object = fault.object;
         let untouched = self.image.granules(object).filter(|&start| self.live.get(object, start).is_none());
-        let batch = Vec::from_iter(self.live.incomplete(object).chain(untouched).take(granules));
-        // No thread may see a page that is half written.
+        let batch = Vec::from_iter(self.live.incomplete(object).chain(untouched).take(plan.bulk_granules));
         for &start in &batch {
-            self.unmap_granule(object, start)?;
+            if plan.takes_a_stretch {
+                self.live.reserve_stretch(object, start, fault.space);
+            }
             self.live.get_or_add(&self.image, object, start)?;
         }
         self.copy_absent_pages(object, &batch)?;
@@ -180,20 +149,28 @@ impl Memory {
         Ok(())
     }
 
-    /// Most of the time goes to the host's finding memory, which it can do on several cores at once.
-    fn copy_absent_pages(&self, object: ObjectId, batch: &[u64]) -> Result<(), image::Error> {
-        let (image, memory) = (&self.image, self.live.memory());
-        let granules = batch.iter().filter_map(|&start| Some((start, self.live.get(object, start)?)));
-        let copy = |granules: &mut dyn Iterator<Item = (u64, &Granule)>| {
-            let mut bytes = [0; PAGE as usize];
-            for (start, granule) in granules {
-                for offset in pages_of(start..start + GRANULE).filter(|&offset| granule.is_absent(offset)) {
-                    image.read(object, offset, &mut bytes)?;
-                    memory.write(granule.place(offset), &bytes);
+    /// Threads may be running. Most of the time goes to the host's finding memory, which it can do on several cores.
+    fn copy_absent_pages(&mut self, object: ObjectId, batch: &[u64]) -> Result<(), Error> {
+        /// So much stays in a core's cache.
+        const AT_ONCE: u64 = 64 * PAGE;
+        let (witness, image, live) = (self.witness()?, &self.image, &self.live);
+        let granules =
+            Vec::from_iter(batch.iter().filter_map(|&start| Some((start, live.get(object, start)?))));
+        Ok(self.platform.with_filler(witness, |filler| {
+            let copy = |granules: &mut dyn Iterator<Item = (u64, &Granule)>| {
+                let mut buffer = vec![0; AT_ONCE as usize];
+                for (start, granule) in granules {
+                    for run in granule.absent_runs(start) {
+                        for offset in run.clone().step_by(AT_ONCE as usize) {
+                            let bytes = &mut buffer[..AT_ONCE.min(run.end - offset) as usize];
+                            image.read(object, offset, bytes).map_err(io::Error::other)?;
+                            filler.fill(granule.place(offset), bytes)?;
+                        }
+                    }
                 }
-            }
-            Ok(())
-        };
-        on_cores(batch.len(), Vec::from_iter(granules).into_iter(), copy).into_iter().collect()
+                Ok(())
+            };
+            on_cores(batch.len(), granules.into_iter(), copy).into_iter().collect()
+        })?)
     }
 }

@@ -9,7 +9,7 @@
 //!
 //! | When | Modules |
 //! |---|---|
-//! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages` |
+//! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages`; `wide` |
 //! | the kernel asks | `objects`, `unmapping` |
 //! | a cut | `collecting`, with `protecting` and `comparing`; `scrub`; `moving`; `footprints` |
 //! | a process changes hands | `caching`; `warm` |
@@ -31,16 +31,18 @@ mod policy;
 mod private_faults;
 mod protecting;
 mod scrub;
+mod stretches;
 mod unmapping;
 mod warm;
+mod wide;
 
 use std::ops::Range;
 use std::os::fd::AsFd;
 
 use abi::USER_TOP;
-use image::{Image, PAGE};
+use image::{GRANULE, Image, PAGE};
 use kernel::{Mapping, SpaceId};
-use platform::{LentFile, Platform, ProcessId};
+use platform::{LentFile, Platform, ProcessId, Witness};
 use runtime::protocol::Writes;
 use state::Moment;
 
@@ -50,7 +52,7 @@ use self::comparing::Occasion;
 use self::dirty::DirtyTracker;
 pub(crate) use self::footprints::Footprint;
 use self::footprints::Survey;
-use self::live::Live;
+use self::live::{Live, granule_start};
 use self::mappings::{Cache, Kind, Mappings};
 #[cfg(feature = "test-hooks")]
 pub use self::policy::hooks::draw_memory_plans;
@@ -74,6 +76,8 @@ pub(crate) struct Memory {
     next_to_scrub: scrub::Cursor,
     lent_live: Option<LentFile>,
     lent_image: Option<LentFile>,
+    /// Of the live pages.
+    witness: Option<Witness>,
 }
 
 /// For the policy, which has no clock.
@@ -104,6 +108,7 @@ impl Memory {
             survey: Survey::default(),
             next_to_scrub: scrub::START,
             lent_live: None,
+            witness: None,
             lent_image: lent_image.map(|(file, _)| file),
         }
     }
@@ -152,11 +157,7 @@ impl Memory {
         if writes == Writes::Kept {
             self.collect_from(space, Occasion::BetweenCuts)?;
         }
-        if is_spent {
-            self.forget_mappings(space, EVERYWHERE)?
-        } else {
-            self.cache_mappings(space)?
-        }
+        self.leave_process(space, is_spent)?;
         self.mappings.unbind(space);
         self.dirty.remove_space(space);
         self.accounting.clear_uncharged(space);
@@ -215,13 +216,23 @@ impl Memory {
             match mapping.kind {
                 Kind::Private(object, _) => {
                     assert_eq!(object, space.object());
-                    assert!(self.live.get(object, range.start).is_none(), "{range:x?} is private and live");
+                    assert!(
+                        self.live.overlapping(object, range).is_empty(),
+                        "{range:x?} is private and live"
+                    );
                 }
                 Kind::Live { object, offset, traps_holes } => {
-                    let granule = self.live.get(object, offset).expect("what is mapped is live");
-                    let lacks_pages = granule.lacks_any(offset..offset + (range.end - range.start));
+                    let pages = offset..offset + (range.end - range.start);
+                    let shift = mapping.origin.and_then(|it| it.shift).expect("it has a place");
+                    for part in (granule_start(offset)..pages.end).step_by(GRANULE as usize) {
+                        let (granule, at) =
+                            (self.live.get(object, part).expect("what is mapped is live"), part.max(offset));
+                        assert_eq!(granule.place(at), shift.wrapping_add(range.start + (at - offset)));
+                        assert!(object != space.object() || granule.is_own_memory() && offset == range.start);
+                        assert!(granule.is_witnessed() || !(mapping.is_wide && mapping.is_writable));
+                    }
+                    let lacks_pages = self.live.lacks_any(object, &pages);
                     assert!(traps_holes || !lacks_pages, "{range:x?} would show zeros for absent pages");
-                    assert!(object != space.object() || granule.is_own_memory() && offset == range.start);
                 }
                 Kind::Blob | Kind::Overlay(_) => {}
             }

@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use image::{GRANULE, Layout, PAGE};
 use kernel::SpaceId;
-use platform::{Access, PrivateMapping, Tracking};
+use platform::{Access, PrivateMapping, Protected, Tracking};
 
-use super::live::{granule_start, position};
+use super::live::position;
 use super::mappings::{Beneath, HostMapping, Kind};
 use super::policy::{Fault, Outcome, PrivatePlan};
 use super::{Memory, pages_of};
@@ -22,7 +22,7 @@ impl Memory {
             }
             Some(_) => {}
             None => {
-                if !self.map_private_run(fault, plan.run)? {
+                if !self.map_private_run(fault, plan)? {
                     outcome.copied_pages = self.map_private_granule(fault, plan)?;
                 }
                 outcome.mapped = self.mappings.at(space, page).map(|mapping| mapping.range.clone());
@@ -39,29 +39,25 @@ impl Memory {
     }
 
     /// Maps the whole granules around a fault that follow each other in the image as they do in the heap, as most do.
-    /// Says whether the fault's own is such a one.
-    fn map_private_run(&mut self, fault: &Fault, longest: u64) -> Result<bool, Error> {
-        let (object, room, own) = (fault.object, self.room_around(fault, longest), granule_start(fault.page));
-        let place_of = |start: u64| {
-            (longest > GRANULE && room.start <= start && start + GRANULE <= room.end).then_some(())?;
-            self.live.get(object, start).is_none().then_some(())?;
-            let Layout { offset, to_copy, pin, .. } = self.image.lay_out(object, start..start + GRANULE);
-            offset.filter(|_| to_copy.count() == 0 && pin.is_none())
+    /// Says whether the fault's own is such a one. Only a wide mapping takes a relative's.
+    fn map_private_run(&mut self, fault: &Fault, plan: &PrivatePlan) -> Result<bool, Error> {
+        let Fault { space, page, access, .. } = *fault;
+        let run_in = |block: u64, may_pin| {
+            (block > GRANULE)
+                .then(|| self.private_run(space, page, &self.room_around(fault, block), may_pin))?
         };
-        let Some(place) = place_of(own) else { return Ok(false) };
-        let follows = |start: u64| place_of(start) == Some(place.wrapping_add(start).wrapping_sub(own));
-        let mut range = own..own + GRANULE;
-        while range.start.checked_sub(GRANULE).is_some_and(follows) {
-            range.start -= GRANULE;
-        }
-        while follows(range.end) {
-            range.end += GRANULE;
-        }
-        let (source, access) = (Some((self.lent_image()?, place - (own - range.start))), fault.access);
-        let on_host = PrivateMapping { range, source, copies: Vec::new(), access, is_read_ahead: false };
-        self.platform.map_private(self.mappings.process_of(fault.space)?, &on_host, fault.has_company)?;
-        let mapping = HostMapping::new(on_host.range, Kind::Private(object, Beneath::Image), access.write);
-        self.mappings.insert(fault.space, mapping);
+        let wide = (self.platform.tracking() == Tracking::Logged).then(|| run_in(plan.wide, true)).flatten();
+        let (on_host, mapping) = if let Some(run) =
+            wide.filter(|(range, it)| it.pin.is_some() && range.end - range.start > GRANULE)
+        {
+            self.prepare_wide_private(space, run, access)?
+        } else if let Some((range, layout)) = run_in(plan.run, false) {
+            self.prepare_private(space, range, layout, access, false)?
+        } else {
+            return Ok(false);
+        };
+        self.platform.map_private(self.mappings.process_of(space)?, &on_host, fault.has_company)?;
+        self.mappings.insert(space, mapping);
         Ok(true)
     }
 
@@ -109,7 +105,8 @@ impl Memory {
         access: Access,
         populates: bool,
     ) -> Result<(PrivateMapping, HostMapping), Error> {
-        let pages = Vec::from_iter(pages_of(range.clone()).filter(|&it| layout.to_copy.get(position(it))));
+        let pages = pages_of(range.clone()).filter(|&it| layout.to_copy.get(position(it)));
+        let pages = Vec::from_iter(pages.take(layout.to_copy.count()));
         let mut copies = Vec::new();
         for run in pages.chunk_by(|page, next| page + PAGE == *next) {
             let mut bytes = vec![0; run.len() * PAGE as usize];
@@ -119,7 +116,9 @@ impl Memory {
         self.accounting.add_uncharged(space, pages.len() as u64 * PAGE);
         let source = layout.offset.map(|offset| self.lent_image().map(|file| (file, offset))).transpose()?;
         let is_read_ahead = populates && layout.pin.is_some() && !layout.is_sparse;
-        let on_host = PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead };
+        let protected = Protected::All;
+        let on_host =
+            PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead, protected };
         Ok((on_host, HostMapping::of_layout(space.object(), range, layout, access)))
     }
 

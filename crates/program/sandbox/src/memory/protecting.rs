@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use image::{GRANULE, PAGE, beside, on_cores};
 use kernel::SpaceId;
-use platform::{CROWD, GAP_IN_A_CROWD, ProcessId};
+use platform::{CROWD, GAP_IN_A_CROWD, ProcessId, Sought};
 
 use super::Memory;
 use super::dirty::HotPages;
 use super::live::Granule;
-use super::mappings::HostMapping;
+use super::mappings::{HostMapping, intersection};
 use crate::Error;
 
 /// Scanning across a gap of this size costs about as much as starting another scan.
@@ -26,7 +26,7 @@ impl Memory {
     pub(super) fn find_written(
         &mut self,
         id: SpaceId,
-        suspects: &[u64],
+        mut suspects: Vec<u64>,
         hot: &HotPages,
     ) -> Result<(Vec<u64>, Vec<u64>), Error> {
         let within = |gap: u64| {
@@ -36,13 +36,29 @@ impl Memory {
                     && !hot.has_open_between(*page, *next)
             }
         };
+        let touched = self.take_touched(id, &mut suspects);
         let (mut to_scan, mut scattered) = (Vec::new(), Vec::with_capacity(suspects.len()));
         for near in suspects.chunk_by(within(GAP_IN_A_CROWD)) {
             if near.len() >= CROWD { to_scan.push(span(near)) } else { scattered.extend_from_slice(near) }
         }
-        let surely_written = self.take_surely_written(id, &mut scattered);
+        let mut unprotected = self.take_surely_written(id, &mut scattered);
+        if !touched.is_empty() {
+            unprotected.extend(touched);
+            unprotected.sort();
+        }
         to_scan.extend(scattered.chunk_by(within(WIDEST_GAP)).map(span));
-        Ok((self.scan(self.mappings.process_of(id)?, to_scan.into_iter())?, surely_written))
+        Ok((self.scan(id, to_scan.into_iter())?, unprotected))
+    }
+
+    /// Takes the suspects in wide mappings of live pages. A scan would miss one that the host has reclaimed.
+    fn take_touched(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
+        let mut touched = Vec::new();
+        for mapping in self.mappings.wide_in(id).filter(|it| it.is_writable && !it.is_private()) {
+            let [from, to] =
+                [mapping.range.start, mapping.range.end].map(|at| suspects.partition_point(|it| *it < at));
+            touched.extend(suspects.drain(from..to));
+        }
+        touched
     }
 
     /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
@@ -92,25 +108,49 @@ impl Memory {
     /// Gives the pages that have been written in some ranges, and protects them again.
     pub(super) fn scan(
         &mut self,
-        process: ProcessId,
+        space: SpaceId,
         ranges: impl Iterator<Item = Range<u64>>,
     ) -> Result<Vec<u64>, Error> {
-        let ranges = Vec::from_iter(ranges);
+        let (process, ranges) =
+            (self.mappings.process_of(space)?, self.split_at_wide_mappings(space, ranges));
         if ranges.is_empty() {
             return Ok(Vec::new());
         }
-        let calls: u64 = ranges.iter().map(|range| 2 + (range.end - range.start) / GAP_IN_A_CROWD).sum();
+        // A long range is mostly empty.
+        let length = |range: &Range<u64>| (range.end - range.start).min(LONGEST_SCAN);
+        let calls: u64 = ranges.iter().map(|(_, range)| 2 + length(range) / GAP_IN_A_CROWD).sum();
         let threads = (calls as usize / WORTH_A_THREAD).min(ranges.len());
         let written: Vec<_> = self.platform.with_scanner(process, |scanner| {
-            let scan = |mut ranges: &mut dyn Iterator<Item = Range<u64>>| -> io::Result<_> {
+            let scan = |mut ranges: &mut dyn Iterator<Item = (Sought, Range<u64>)>| -> io::Result<_> {
                 let mut written = Vec::new();
-                (&mut ranges).try_for_each(|range| scanner.take_written(range, &mut written))?;
+                (&mut ranges)
+                    .try_for_each(|(sought, range)| scanner.take_written(sought, range, &mut written))?;
                 Ok(written)
             };
             on_cores(threads, ranges.into_iter(), scan).into_iter().collect()
         })?;
         self.platform.require_alive(process)?;
         Ok(written.into_iter().flatten().flat_map(|range| range.step_by(PAGE as usize)).collect())
+    }
+
+    fn split_at_wide_mappings(
+        &self,
+        space: SpaceId,
+        ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Vec<(Sought, Range<u64>)> {
+        let (wide, mut parts) = (Vec::from_iter(self.mappings.wide_in(space)), Vec::new());
+        for Range { mut start, end } in ranges {
+            let later = &wide[wide.partition_point(|it| it.range.end <= start)..];
+            for mapping in later.iter().take_while(|it| it.range.start < end) {
+                let within = intersection(&mapping.range, &(start..end));
+                parts
+                    .extend([(Sought::Unprotected, start..within.start), (mapping.sought(), within.clone())]);
+                start = within.end;
+            }
+            parts.push((Sought::Unprotected, start..end));
+        }
+        parts.retain(|(_, range)| !range.is_empty());
+        parts
     }
 }
 

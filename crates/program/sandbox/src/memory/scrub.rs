@@ -71,19 +71,22 @@ impl Memory {
         Ok((differences, Cursor::Live(object, name.1 + GRANULE)))
     }
 
-    /// Compares at most the rest of a mapping. Gives nothing after the last.
+    /// Compares at most the rest of a granule. Gives nothing after the last.
     fn scrub_private(
         &mut self,
         from: (SpaceId, u64),
         budget: &mut u64,
     ) -> Result<Option<(u64, Cursor)>, Error> {
         let Some((space, mapping)) = self.mappings.next_private(from) else { return Ok(None) };
-        let (object, range) = (space.object(), from.max((space, mapping.range.start)).1..mapping.range.end);
+        let (object, start, is_wide) =
+            (space.object(), from.max((space, mapping.range.start)).1, mapping.is_wide);
+        let range = start..mapping.granule_at(start).range.end;
         let process = self.mappings.process_of(space)?;
         let present = self.platform.present_pages(process, range.clone())?;
         let pages = range.clone().step_by(PAGE as usize).zip(present);
-        // Reading a hole could fill it.
-        let pages = pages.filter(|&(page, is_present)| is_present || self.image.holds_page(object, page));
+        // Reading a hole could fill it. And reading all of a wide mapping would fill its page tables.
+        let pages =
+            pages.filter(|&(page, is_present)| is_present || !is_wide && self.image.holds_page(object, page));
         let most = budget.div_ceil(PAGE) as usize;
         let pages = Vec::from_iter(pages.map(|(page, _)| page).take(most));
         let (mut differences, mut copies) = (0, vec![[0; PAGE as usize]; pages.len().min(BATCH)]);

@@ -31,8 +31,8 @@ impl Memory {
             self.platform.set_access(process, &run, READ_ONLY)?;
         }
         self.gather_suspects(space, &mappings)?;
-        if self.has_unlogged_faults(space)? {
-            let written = self.scan(process, runs_of(&mappings))?;
+        if self.dirty.has_lost_some(space) || self.has_unlogged_faults(space)? {
+            let written = self.scan(space, runs_of(&mappings))?;
             self.dirty.suspect(space, written);
         }
         let pages =
@@ -61,6 +61,7 @@ impl Memory {
 
     /// For live pages that are about to be unmapped. The host may log a thread's fault on one only after the mapping
     /// is gone, though another thread has meanwhile written that page without a fault. So only a scan finds them all.
+    /// And in a wide mapping, nothing else finds what the logs have lost.
     fn suspect_ahead_of_logs(
         &mut self,
         space: SpaceId,
@@ -68,21 +69,23 @@ impl Memory {
         own_writes: Writes,
     ) -> Result<(), Error> {
         let process = self.mappings.process_of(space)?;
-        if self.platform.tracking() == Tracking::Trapped || self.platform.carriers_of(process).count() < 2 {
+        let has_company = self.platform.carriers_of(process).count() > 1;
+        if self.platform.tracking() == Tracking::Trapped {
             return Ok(());
         }
         let is_kept = |(object, _)| own_writes == Writes::Kept || object != space.object();
-        let mappings = self
-            .mappings
-            .within(space, range, |it| it.is_writable && it.first_live_page().is_some_and(is_kept));
+        let mappings = self.mappings.within(space, range, |it| {
+            it.is_writable && (has_company || it.is_wide) && it.first_live_page().is_some_and(is_kept)
+        });
         runs_of(&mappings).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
-        let written = self.scan(process, runs_of(&mappings))?;
+        let written = self.scan(space, runs_of(&mappings))?;
         self.dirty.suspect(space, written);
+        mappings.iter().for_each(|mapping| self.dirty.doubt(mapping));
         Ok(())
     }
 
     /// For mappings through which nothing more will be written. No scan can tell any more what was, so each suspect
-    /// among their live pages counts as dirty.
+    /// among their live pages counts as dirty. Wide ones must have been scanned.
     pub(super) fn forget_mappings(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
         let mut gone = self.mappings.remove(space, &range);
         gone.retain(|mapping| mapping.is_writable);
@@ -93,7 +96,7 @@ impl Memory {
         gone.retain(|mapping| !mapping.is_private());
         let suspects_all = !gone.is_empty() && self.has_unlogged_faults(space)?;
         for mapping in gone {
-            let pages: Vec<_> = match suspects_all {
+            let pages: Vec<_> = match suspects_all && !mapping.is_wide {
                 true => pages_of(mapping.range.clone()).filter_map(|at| mapping.writable_page(at)).collect(),
                 false => self.dirty.suspects_in(space, &mapping).collect(),
             };
@@ -103,7 +106,7 @@ impl Memory {
     }
 
     /// For mappings that can be written no more: makes suspects of the pages that the logs name, and of the hot ones.
-    fn gather_suspects(&mut self, space: SpaceId, mappings: &[HostMapping]) -> Result<(), Error> {
+    pub(super) fn gather_suspects(&mut self, space: SpaceId, mappings: &[HostMapping]) -> Result<(), Error> {
         self.read_fault_logs(self.mappings.process_of(space)?);
         mappings.iter().for_each(|mapping| self.dirty.suspect_hot_pages(space, &mapping.range));
         Ok(())
@@ -125,9 +128,13 @@ impl Memory {
         self.unmap(space, EVERYWHERE)
     }
 
-    pub(super) fn unmap_granule(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
-        let places = Vec::from_iter(self.mappings.showing(object, start..start + GRANULE));
-        places.into_iter().try_for_each(|(space, addresses)| self.unmap(space, addresses))
+    /// A wide mapping goes whole, or else each granule would cost a call in every process.
+    fn unmap_granule(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
+        let places = self.mappings.showing(object, start..start + GRANULE).map(|(space, addresses)| {
+            let wide = self.mappings.at(space, addresses.start).filter(|it| it.is_wide);
+            (space, wide.map_or(addresses, |it| it.range.clone()))
+        });
+        Vec::from_iter(places).into_iter().try_for_each(|(space, addresses)| self.unmap(space, addresses))
     }
 
     /// Leaves a granule of live pages to the image.

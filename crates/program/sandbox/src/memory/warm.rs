@@ -13,7 +13,8 @@ use abi::GuestAddr;
 use image::Image;
 use kernel::SpaceId;
 use platform::{
-    Access, CarrierId, CpuFeatures, LentFile, Mapping, Platform, PrivateMapping, ProcessId, Tracking,
+    Access, CarrierId, CpuFeatures, LentFile, Mapping, Platform, PrivateMapping, ProcessId, Protected,
+    Tracking,
 };
 use runtime::protocol::WarmProcess;
 
@@ -174,12 +175,13 @@ impl EmptySandbox {
     }
 
     fn map(&mut self, id: ProcessId, mapping: CachedMapping, base: &mut BaseFiles) -> Result<(), Error> {
-        let CachedMapping { range, origin, is_writable } = mapping;
+        let (CachedMapping { range, origin, is_writable, .. }, protected) = (mapping, Protected::All);
         let access = Access { write: is_writable, execute: origin.is_executable };
         let offset = origin.shift.map(|shift| shift.wrapping_add(range.start));
         let Some(blob) = origin.blob else {
             let source = offset.map(|offset| (self.lent_image.expect("it was made for an image").0, offset));
-            let mapping = PrivateMapping { range, source, copies: Vec::new(), access, is_read_ahead: false };
+            let mapping =
+                PrivateMapping { range, source, copies: Vec::new(), access, is_read_ahead: false, protected };
             return Ok(self.platform.map_private(id, &mapping, false)?);
         };
         let start = offset.unwrap_or(u64::MAX);
@@ -190,7 +192,7 @@ impl EmptySandbox {
         let (file, offset) = (self.blob_pages.lend(&mut self.platform)?, place + start);
         self.platform.map(
             id,
-            &Mapping { range: range.clone(), file, offset, access, traps_holes: false },
+            &Mapping { range: range.clone(), file, offset, access, traps_holes: false, protected },
             false,
         )?;
         Ok(self.platform.read_ahead(id, [range])?)

@@ -3,7 +3,8 @@
 //! Every page that differs is one of these, unless a fault log has yet to be read, or a scan to find it:
 //! - a *suspect* of a space, by its address: it has faulted there, or the kernel has written it;
 //! - a *hot* page of a space, which is left unprotected;
-//! - a *dirty* live page, by its name, since it may be mapped no more.
+//! - a *dirty* live page, by its name, since it may be mapped no more;
+//! - a page of a *doubted* stretch that the witness lacks.
 
 mod hot_pages;
 mod page_set;
@@ -19,7 +20,8 @@ use state::ObjectId;
 
 pub use self::hot_pages::HotPages;
 use self::page_set::PageSet;
-use super::mappings::{HostMapping, Mappings, PageName};
+use super::mappings::{HostMapping, Mappings, PageName, intersection};
+use super::stretches::{STRETCH, stretch_start};
 
 #[derive(Default)]
 struct Space {
@@ -43,6 +45,8 @@ pub struct DirtyTracker {
     suspects: u64,
     charged_suspects: u64,
     dirty: BTreeSet<PageName>,
+    /// By their first pages. A process that has a wide mapping there may have had faults that no log shows.
+    doubted: BTreeSet<PageName>,
     /// The carriers that have run since the last cut. The queue has the same, in the order of their next glance.
     have_run: FxHashSet<CarrierId>,
     to_glance_at: VecDeque<CarrierId>,
@@ -86,6 +90,7 @@ impl DirtyTracker {
             suspects: 0,
             charged_suspects: 0,
             dirty: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             have_run: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             most_unwatched: u64::MAX,
@@ -187,12 +192,22 @@ impl DirtyTracker {
         (space.into_iter().flat_map(|it| it.suspects.iter()), space.map_or(0, |it| it.lost))
     }
 
-    /// The suspects that may have been written through a mapping.
+    pub fn has_lost_some(&self, id: SpaceId) -> bool {
+        self.spaces[&id].lost > 0
+    }
+
+    /// The suspects that may have been written through a mapping. Of a wide one, only a scan finds those that were lost.
     pub fn suspects_in(&self, id: SpaceId, mapping: &HostMapping) -> impl Iterator<Item = PageName> {
         let space = &self.spaces[&id];
-        let pages = mapping.range.clone().step_by(PAGE as usize).take_while(|_| mapping.is_writable);
-        let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(*page));
-        suspects.filter_map(|page| mapping.writable_page(page))
+        let pages = mapping
+            .range
+            .clone()
+            .step_by(PAGE as usize)
+            .take_while(|_| mapping.is_writable && !mapping.is_wide);
+        let in_narrow = pages.filter(|page| space.lost > 0 || space.suspects.contains(*page));
+        let in_wide =
+            space.suspects.iter().take_while(|_| mapping.is_wide).filter(|it| mapping.range.contains(it));
+        in_narrow.chain(in_wide).filter_map(|page| mapping.writable_page(page))
     }
 
     pub fn take_space(&mut self, id: SpaceId) -> Taken {
@@ -216,6 +231,22 @@ impl DirtyTracker {
     pub fn take_dirty(&mut self, object: ObjectId, bytes: Range<u64>) -> Vec<PageName> {
         let names = (object, bytes.start)..(object, bytes.end.max(bytes.start));
         self.dirty.extract_if(names, |_| true).collect()
+    }
+
+    /// Does nothing but for a wide mapping of live pages that can be written.
+    pub fn doubt(&mut self, mapping: &HostMapping) {
+        let page = mapping.first_live_page().filter(|_| mapping.is_wide && mapping.is_writable);
+        self.doubted.extend(page.map(|(object, offset)| (object, stretch_start(offset))));
+    }
+
+    /// The parts of some bytes that are in doubted stretches.
+    pub fn doubted_in(&self, object: ObjectId, bytes: &Range<u64>) -> Vec<Range<u64>> {
+        let names = (object, stretch_start(bytes.start))..(object, bytes.end.max(bytes.start));
+        self.doubted.range(names).map(|&(_, start)| intersection(bytes, &(start..start + STRETCH))).collect()
+    }
+
+    pub fn take_doubted(&mut self) -> BTreeSet<PageName> {
+        std::mem::take(&mut self.doubted)
     }
 
     pub fn take_all_dirty(&mut self) -> Vec<PageName> {

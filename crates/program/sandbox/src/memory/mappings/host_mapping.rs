@@ -5,7 +5,7 @@ use std::ops::Range;
 use abi::Protection;
 use image::{GRANULE, Hold, Layout};
 use kernel::Mapping;
-use platform::Access;
+use platform::{Access, Protected, Sought};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId};
 
@@ -17,6 +17,8 @@ pub struct HostMapping {
     pub range: Range<u64>,
     pub kind: Kind,
     pub is_writable: bool,
+    /// A [wide](crate::memory::wide) one is recorded whole, and is protected only where it has been touched.
+    pub is_wide: bool,
     /// Only those that have one can be cached for another space.
     pub origin: Option<Origin>,
     /// Keep the image's pages where the host has mapped them.
@@ -47,32 +49,41 @@ pub enum Beneath {
 /// What the host has mapped. Every part of a mapping has the same. Footprints store it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// Without one it is the image, or zeros.
+    /// Without one it is live pages, the image, or zeros.
     pub blob: Option<ContentHash>,
     /// An offset in the file less its address, wrapping. Zeros have none.
     pub shift: Option<u64>,
     pub is_executable: bool,
+    /// If the file is that of live pages.
+    #[serde(skip)]
+    pub live: Option<LiveOrigin>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LiveOrigin {
+    pub traps_holes: bool,
 }
 
 impl Origin {
     pub fn in_blob(blob: ContentHash, area: &Mapping) -> Self {
         let shift = Some(area.offset.wrapping_sub(area.range.start.0));
-        Self { blob: Some(blob), shift, is_executable: area.protection.contains(Protection::EXECUTE) }
+        let is_executable = area.protection.contains(Protection::EXECUTE);
+        Self { blob: Some(blob), shift, is_executable, live: None }
     }
 
     pub fn in_image(layout: &Layout, range: &Range<u64>, access: Access) -> Self {
         let shift = layout.offset.map(|offset| offset.wrapping_sub(range.start));
-        Self { blob: None, shift, is_executable: access.execute }
+        Self { shift, is_executable: access.execute, ..Self::default() }
     }
 
     pub fn is_private(self) -> bool {
-        self.blob.is_none()
+        self.blob.is_none() && self.live.is_none()
     }
 }
 
 impl HostMapping {
     pub fn new(range: Range<u64>, kind: Kind, is_writable: bool) -> Self {
-        Self { range, kind, is_writable, origin: None, _holds: [None, None] }
+        Self { range, kind, is_writable, is_wide: false, origin: None, _holds: [None, None] }
     }
 
     pub fn of_blob(range: Range<u64>, origin: Origin) -> Self {
@@ -82,7 +93,41 @@ impl HostMapping {
     pub fn of_layout(object: ObjectId, range: Range<u64>, layout: Layout, access: Access) -> Self {
         let origin = Some(Origin::in_image(&layout, &range, access));
         let kind = Kind::Private(object, layout.offset.map_or(Beneath::Zeros, |_| Beneath::Image));
-        Self { range, kind, is_writable: access.write, origin, _holds: [layout.pin, layout.tally] }
+        Self { origin, _holds: [layout.pin, layout.tally], ..Self::new(range, kind, access.write) }
+    }
+
+    /// For live pages that start at this place in their memfd.
+    pub fn of_live(
+        range: Range<u64>,
+        (object, offset): PageName,
+        place: u64,
+        access: Access,
+        traps_holes: bool,
+    ) -> Self {
+        let (shift, is_executable) = (Some(place.wrapping_sub(range.start)), access.execute);
+        let origin =
+            Origin { shift, is_executable, live: Some(LiveOrigin { traps_holes }), ..Origin::default() };
+        Self {
+            origin: Some(origin),
+            ..Self::new(range, Kind::Live { object, offset, traps_holes }, access.write)
+        }
+    }
+
+    pub fn widened(self) -> Self {
+        Self { is_wide: true, ..self }
+    }
+
+    pub fn protected(&self) -> Protected {
+        if self.is_wide { Protected::OnceTouched } else { Protected::All }
+    }
+
+    /// What a scan must look for there.
+    pub fn sought(&self) -> Sought {
+        match (self.is_wide, self.is_private()) {
+            (false, _) => Sought::Unprotected,
+            (true, true) => Sought::Copied,
+            (true, false) => Sought::Touched,
+        }
     }
 
     pub fn is_private(&self) -> bool {
@@ -109,6 +154,11 @@ impl HostMapping {
         if let Kind::Live { object, offset, .. } = self.kind { Some((object, offset)) } else { None }
     }
 
+    /// The bytes of an object that it shows live.
+    pub fn live_bytes(&self) -> Option<(ObjectId, Range<u64>)> {
+        self.first_live_page().map(|(object, at)| (object, at..at + (self.range.end - self.range.start)))
+    }
+
     pub fn overlay(&self) -> Option<u64> {
         if let Kind::Overlay(place) = self.kind { Some(place) } else { None }
     }
@@ -124,10 +174,11 @@ impl HostMapping {
         }
     }
 
-    /// Cuts one that shows a run of an object's granules into a part for each.
+    /// Cuts one that shows a run of an object's granules into a part for each, unless it is wide.
     pub fn by_granule(&self) -> impl Iterator<Item = Self> {
         let Range { start, end } = self.range;
         let first = match self.kind {
+            _ if self.is_wide => end,
             Kind::Private(..) => start + GRANULE - start % GRANULE,
             Kind::Live { offset, .. } => start + GRANULE - offset % GRANULE,
             Kind::Blob | Kind::Overlay(_) => end,
@@ -135,6 +186,13 @@ impl HostMapping {
         let starts = std::iter::once(start).chain((first..end).step_by(GRANULE as usize));
         let ends = (first..end).step_by(GRANULE as usize).chain([end]);
         starts.zip(ends).map(|(start, end)| self.part(start..end))
+    }
+
+    /// What it has of the granule that an address shows.
+    pub fn granule_at(&self, address: u64) -> Self {
+        let offset =
+            self.first_live_page().map_or(address, |(_, first)| first + (address - self.range.start));
+        self.part(address.saturating_sub(offset % GRANULE)..address + GRANULE - offset % GRANULE)
     }
 
     /// What it has of a range that overlaps it.

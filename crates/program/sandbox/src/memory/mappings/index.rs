@@ -13,11 +13,14 @@ use super::{HostMapping, PageName};
 type Key = (SpaceId, u64);
 
 /// Invariants: each mapping is of whole pages, none overlaps another of its space, and one on an object lies within
-/// a granule. The other fields follow from `by_address`.
+/// a granule unless it is wide. The other fields follow from `by_address`.
 #[derive(Default)]
 pub struct Index {
     by_address: BTreeMap<Key, HostMapping>,
     by_object: BTreeSet<(PageName, Key)>,
+    /// Wide ones are not in that, but in these.
+    wide: BTreeSet<Key>,
+    wide_by_object: BTreeSet<(ObjectId, Key)>,
     /// Where those on code start. They are few, and every logged fault is looked for among them.
     code: BTreeMap<Key, u64>,
     /// How many each space has, of those that have any.
@@ -78,6 +81,11 @@ impl Index {
         self.ending_above(space, range.start).take_while(|mapping| mapping.range.start < range.end)
     }
 
+    /// In order.
+    pub fn wide_in(&self, space: SpaceId) -> impl Iterator<Item = &HostMapping> {
+        self.wide.range((space, 0)..=(space, u64::MAX)).map(|key| &self.by_address[key])
+    }
+
     /// The parts of some of them that lie in the pages of a range.
     pub fn within(
         &self,
@@ -113,8 +121,11 @@ impl Index {
     ) -> impl Iterator<Item = (SpaceId, Range<u64>)> {
         let first = ((object, bytes.start - bytes.start % GRANULE), (SpaceId(0), 0));
         let last = ((object, bytes.end.max(bytes.start)), (SpaceId(0), 0));
-        self.by_object.range(first..last).filter_map(move |&((_, offset), key)| {
-            let mapped = &self.by_address[&key].range;
+        let wide =
+            self.wide_by_object.range((object, (SpaceId(0), 0))..).take_while(move |it| it.0 == object);
+        self.by_object.range(first..last).map(|it| it.1).chain(wide.map(|it| it.1)).filter_map(move |key| {
+            let mapping = &self.by_address[&key];
+            let (mapped, (_, offset)) = (&mapping.range, mapping.first_live_page()?);
             let (start, end) = (bytes.start.max(offset), bytes.end.min(offset + (mapped.end - mapped.start)));
             (start < end).then(|| (key.0, mapped.start + (start - offset)..mapped.start + (end - offset)))
         })
@@ -125,7 +136,12 @@ impl Index {
         debug_assert!(start < end && (start | end).is_multiple_of(PAGE), "{start:#x}..{end:#x}");
         debug_assert!(self.overlapping(space, &mapping.range).next().is_none(), "{start:#x} is mapped twice");
         let key = (space, end);
-        self.by_object.extend(mapping.first_live_page().map(|page| (page, key)));
+        if mapping.is_wide {
+            self.wide.insert(key);
+            self.wide_by_object.extend(mapping.first_live_page().map(|(object, _)| (object, key)));
+        } else {
+            self.by_object.extend(mapping.first_live_page().map(|page| (page, key)));
+        }
         if mapping.is_code() {
             self.code.insert(key, start);
         }
@@ -140,9 +156,11 @@ impl Index {
             let key = (space, mapping.range.end);
             self.by_address.remove(&key);
             self.code.remove(&key);
+            self.wide.remove(&key);
             self.counts.entry(space).and_modify(|count| *count -= 1);
             if let Some(page) = mapping.first_live_page() {
                 self.by_object.remove(&(page, key));
+                self.wide_by_object.remove(&(page.0, key));
             }
             for rest in [mapping.range.start..range.start, range.end..mapping.range.end] {
                 if !rest.is_empty() {
@@ -167,6 +185,7 @@ impl Index {
             rebuilt.insert(space, mapping.clone());
         }
         assert_eq!((&self.by_object, &self.code), (&rebuilt.by_object, &rebuilt.code));
+        assert_eq!((&self.wide, &self.wide_by_object), (&rebuilt.wide, &rebuilt.wide_by_object));
         assert_eq!(self.counts, rebuilt.counts);
     }
 }

@@ -14,7 +14,9 @@ use platform::ProcessId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::host_mapping::{Beneath, HostMapping, Kind, Origin, PageName, intersection, runs_of};
+pub use self::host_mapping::{
+    Beneath, HostMapping, Kind, LiveOrigin, Origin, PageName, intersection, runs_of,
+};
 pub use self::index::Index;
 use crate::Error;
 
@@ -25,6 +27,8 @@ pub struct CachedMapping {
     pub range: Range<u64>,
     pub origin: Origin,
     pub is_writable: bool,
+    #[serde(skip)]
+    pub is_wide: bool,
 }
 
 /// Those of one process.

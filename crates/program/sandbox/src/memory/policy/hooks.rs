@@ -35,7 +35,8 @@ pub(super) fn tuning() -> Tuning {
         "hot-pages" => tuning.most_hot_pages = 0,
         "private-runs" => tuning.private_run = GRANULE,
         "live-runs" => tuning.live_run = GRANULE,
-        "read-only-runs" => tuning.few_spaces = usize::MAX,
+        "wide-private" => tuning.wide_private = 0,
+        "wide-live" => tuning.wide_live = 0,
         "readahead" => tuning.most_readahead = PAGE,
         "file-readahead" => tuning.file_readahead = PAGE,
         "bulk-fill" => tuning.bulk_granules = 0,
@@ -77,6 +78,10 @@ impl Dice {
         self.one_of([1, 1, 2, 3, 16, 64]) * GRANULE
     }
 
+    fn wide(&mut self) -> u64 {
+        self.one_of([0, 0, 1, 3, 16, 512]) * GRANULE
+    }
+
     fn too_many_copies(&mut self) -> usize {
         self.one_of([0, 1, 17, usize::MAX, usize::MAX, usize::MAX])
     }
@@ -94,6 +99,7 @@ impl Dice {
             hot_epochs: self.one_of([1, 2, 4]),
             most_hot_pages: self.one_of([0, 3, 1024, 1024]),
             few_mappings: self.one_of([0, 2]),
+            large_object: 0,
             few_spaces: 0,
             wanted_file_pages: 0,
             many_cold_faults: 2,
@@ -124,7 +130,8 @@ impl Dice {
             Plan::Live(LivePlan {
                 new_granules,
                 run: self.run(),
-                read_only_ahead: self.one_of([None, None, Some(0), Some(3), Some(100)]),
+                takes_a_stretch: !self.one_in(4),
+                wide: self.wide(),
                 fill: self.pages_around(fault.page),
                 file_block: self.one_of([1, 3, 64, 1024]) * PAGE,
                 bulk_granules: self.one_of([0, 0, 1, 20]),
@@ -132,6 +139,7 @@ impl Dice {
         } else {
             Plan::Private(PrivatePlan {
                 run: self.run(),
+                wide: self.wide(),
                 maps_sparse_slots: self.0.random(),
                 shared_copies: self.one_of([0, 2 * GRANULE, 64 * GRANULE]),
                 too_many_copies: self.too_many_copies(),

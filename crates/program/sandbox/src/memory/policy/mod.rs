@@ -162,6 +162,7 @@ impl FaultPolicy {
         let shares = has_many_copies && may_copy_much && tuning.shares_copies;
         PrivatePlan {
             run: tuning.private_run,
+            wide: if self.is_crowd(stats) { tuning.wide_private } else { 0 },
             maps_sparse_slots: has_many_copies && tuning.maps_sparse_slots,
             shared_copies: if shares { stats.image.touched_bytes() + tuning.allowance / 2 } else { 0 },
             too_many_copies: if may_copy_much { usize::MAX } else { tuning.few_copies + 1 },
@@ -183,24 +184,25 @@ impl FaultPolicy {
         LivePlan {
             new_granules,
             run: if has_many { tuning.live_run } else { GRANULE },
-            read_only_ahead: self.read_only_ahead(fault, stats).filter(|_| has_many),
+            takes_a_stretch: fault.offset_of(fault.area.end) >= tuning.large_object,
+            wide: if self.wants_wide_live(fault, stats) { tuning.wide_live } else { 0 },
             fill,
             file_block: if wants_more { tuning.file_readahead } else { PAGE },
             bulk_granules: if is_hurried { tuning.bulk_granules } else { 0 },
         }
     }
 
-    /// Protecting a mapping takes an entry for each page in each process, which stalls a crowd for seconds. So one of a
-    /// crowd that mostly reads a shared heap gets it read-only, and at each fault as much again as it has.
-    fn read_only_ahead(&self, fault: &Fault, stats: &Stats) -> Option<usize> {
-        let tuning = &self.tuning;
-        let is_in_a_crowd = stats.mappings.spaces().len() > tuning.few_spaces;
-        (is_in_a_crowd && !fault.is_write && stats.may_map_read_only(fault, fault.page)).then_some(())?;
-        let mapped =
-            || stats.mappings.overlapping(fault.space, &fault.area).take(tuning.most_read_only_at_once);
-        let (all, writable) = (mapped().count(), mapped().filter(|it| it.is_writable).count());
-        let has_room = stats.mappings.len() < tuning.most_mappings_in_all() / 2;
-        (2 * writable <= all + (tuning.live_run / GRANULE) as usize).then_some(if has_room { all } else { 0 })
+    fn is_crowd(&self, stats: &Stats) -> bool {
+        stats.mappings.spaces().len() > self.tuning.few_spaces
+    }
+
+    /// A wide mapping costs a comparison for each page that its process reads, which for a file may take the disk. It
+    /// pays once several processes would each have to map and protect the same pages.
+    fn wants_wide_live(&self, fault: &Fault, stats: &Stats) -> bool {
+        stats.live.stretches().first_user(fault.object, fault.offset).is_some_and(|it| it != fault.space)
+            && (stats.is_shared_heap(fault) || self.is_crowd(stats))
+            && self.has_room_for_live_pages(stats)
+            && !stats.accounting.has_evicted_live_pages()
     }
 
     /// `is_unused` says that a backup made the mapping for this very space.

@@ -57,6 +57,8 @@ pub struct PrivatePlan {
     /// Granules in a block of this size share one host mapping, as far as they follow each other in the image.
     /// A multiple of a granule.
     pub run: u64,
+    /// As `run`, for a wide mapping, if some of those granules are a relative's. Zero for none.
+    pub wide: u64,
     /// Whether to map sparse pages where they lie, with their holes, and not copy them.
     pub maps_sparse_slots: bool,
     /// What shared copies may take in all, if this fault makes one.
@@ -76,8 +78,10 @@ pub struct LivePlan {
     pub new_granules: u64,
     /// As for private mappings, of granules that lack no page.
     pub run: u64,
-    /// For a read of a shared heap: map it read-only, and about so many more of its granules.
-    pub read_only_ahead: Option<usize>,
+    /// Whether granules of an object that is not the space's own are to lie in order.
+    pub takes_a_stretch: bool,
+    /// As `run`, for a wide mapping of those that do. Zero for none.
+    pub wide: u64,
     /// The pages to bring from the image, by their addresses. The fault's own is among them.
     /// Where writes trap, a write also lifts their protection.
     pub fill: Range<u64>,
@@ -96,7 +100,10 @@ impl Plan {
         let is_in_units = |size: u64, unit| size > 0 && size.is_multiple_of(unit);
         match self {
             Self::Private(plan) => {
-                !stats.must_be_live(fault) && is_in_units(plan.run, GRANULE) && has_the_page(&plan.unprotect)
+                !stats.must_be_live(fault)
+                    && is_in_units(plan.run, GRANULE)
+                    && plan.wide.is_multiple_of(GRANULE)
+                    && has_the_page(&plan.unprotect)
             }
             Self::Live(plan) => {
                 let may_be_live = match plan.new_granules {
@@ -105,6 +112,7 @@ impl Plan {
                 };
                 may_be_live
                     && is_in_units(plan.run, GRANULE)
+                    && plan.wide.is_multiple_of(GRANULE)
                     && is_in_units(plan.file_block, PAGE)
                     && has_the_page(&plan.fill)
             }
@@ -115,7 +123,7 @@ impl Plan {
 /// What came of a plan.
 #[derive(Default)]
 pub struct Outcome {
-    /// The private mapping that was made at the page, within its granule.
+    /// The private mapping that was made at the page: a wide one, or else within its granule.
     pub mapped: Option<Range<u64>>,
     /// How many pages were copied into that. A new shared copy counts as a granule's.
     pub copied_pages: usize,

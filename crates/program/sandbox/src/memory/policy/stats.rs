@@ -42,14 +42,6 @@ impl Stats<'_> {
         !fault.is_in_own_memory() && !self.image.is_file(fault.object)
     }
 
-    /// Whether an address in a fault's area may be mapped read-only ahead of time, though the area is writable.
-    pub fn may_map_read_only(&self, fault: &Fault, address: u64) -> bool {
-        self.tracking == Tracking::Logged
-            && self.is_shared_heap(fault)
-            && self.mappings.at(fault.space, address).is_none()
-            && self.live.complete_place(fault.object, fault.offset_of(address)).is_some()
-    }
-
     /// What private and shared copies take that the image doesn't count.
     pub fn copied_bytes(&self) -> u64 {
         self.accounting.uncharged() + self.image.assembled_bytes()

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use image::{GRANULE, PAGE};
 
-use crate::memory::live::{LONGEST_RUN, OVERLAYS};
+use crate::memory::live::OVERLAYS;
+use crate::memory::stretches::STRETCH;
 
 /// Sizes are in bytes. journal/memory-parts.md has what each predictor gains.
 #[derive(Clone, Debug)]
@@ -28,9 +29,13 @@ pub struct Tuning {
     pub live_run: u64,
     /// A process with no more mappings than this in an area may want only the granule that it touches.
     pub few_mappings: usize,
-    /// Among more spaces than this, those that mostly read a shared heap get it read-only.
+    /// The same for wide mappings, or zero.
+    pub wide_private: u64,
+    pub wide_live: u64,
+    /// An object that is mapped up to this offset gets stretches.
+    pub large_object: u64,
+    /// Among more spaces than this, inherited memory and files get wide mappings.
     pub few_spaces: usize,
-    pub most_read_only_at_once: usize,
 
     /// Sequential faults get twice as much each time, up to this.
     pub most_readahead: u64,
@@ -88,11 +93,13 @@ impl Tuning {
         hot_epochs: 4,
         most_hot_pages: 1024,
 
-        private_run: LONGEST_RUN,
-        live_run: LONGEST_RUN,
+        private_run: 16 * GRANULE,
+        live_run: 16 * GRANULE,
         few_mappings: 2,
+        wide_private: STRETCH,
+        wide_live: STRETCH,
+        large_object: 2 * GRANULE,
         few_spaces: 8,
-        most_read_only_at_once: 512,
 
         most_readahead: 64 * PAGE,
         wanted_file_pages: 4,
