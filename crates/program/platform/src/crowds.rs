@@ -15,7 +15,7 @@ use crate::platform::Platform;
 
 pub(crate) const DESCRIPTORS_OF_A_PROCESS: usize = 5;
 /// About what the kernel keeps for a process with a thread and a connection.
-const HEAP_OF_A_PROCESS: usize = 12 << 10;
+const HEAP_OF_A_PROCESS: usize = 24 << 10;
 /// Fewer processes are not worth a huge page.
 const FEWEST: usize = 24;
 /// Enough for the processes that come while the table grows.

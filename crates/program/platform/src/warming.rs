@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::error::Result;
 use crate::events::Deadline;
-use crate::layout::{ANSWER, HEAP, INBOX, PAGE, REQUEST};
+use crate::layout::{ANSWER, HEAP, INBOX, PAGE, REQUEST, STATUS};
 use crate::platform::{Platform, ProcessId};
 
 /// What a kernel with a hundred threads and connections touches in its first epochs.
@@ -41,7 +41,8 @@ impl Platform {
         let (executable, base) = (self.executable, self.base);
         let fixed = executable.read_only.iter().map(|part| part.addresses.clone());
         let heap = HEAP.start..HEAP.start + self.warm_heap();
-        let parts = fixed.chain(FIRST_BUFFERS).chain([heap]);
+        let parts =
+            fixed.chain(FIRST_BUFFERS).chain([executable.statics.clone(), STATUS..STATUS + PAGE, heap]);
         self.read_ahead(id, parts.map(|part| base + part.start..base + part.end))
     }
 

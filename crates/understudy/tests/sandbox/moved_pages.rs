@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
 use std::{io, ptr, thread};
 
 use libtest_mimic::Trial;
@@ -13,6 +14,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::counter::{ADDRESS, Counter};
+use crate::embedded::run_for;
 use crate::hangs::HangGuard;
 
 const PAGES: usize = 512;
@@ -26,6 +28,8 @@ pub fn all() -> Vec<Trial> {
         no_write_is_lost_as_private_pages_become_live_and_are_moved_and_reclaimed,
         no_write_is_lost_if_its_page_is_reclaimed_before_the_cut,
         no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut,
+        no_write_is_lost_from_a_wide_mapping_whose_pages_are_reclaimed,
+        no_write_is_lost_from_a_wide_mapping_whose_log_overruns_and_whose_pages_are_reclaimed,
     ]
 }
 
@@ -88,6 +92,50 @@ fn no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut() {
     }
 }
 
+fn no_write_is_lost_from_a_wide_mapping_whose_pages_are_reclaimed() {
+    write_widely(b"f", 50);
+}
+
+fn no_write_is_lost_from_a_wide_mapping_whose_log_overruns_and_whose_pages_are_reclaimed() {
+    write_widely(b"m", 6000);
+}
+
+/// After a write, the host reclaims what it can. The mapping then meets a cut, or is unmapped, or loses its space.
+fn write_widely(order: &'static [u8], pages: usize) {
+    const LENGTH: usize = 80 << 20;
+    let on_its_own_thread = thread::spawn(move || {
+        for (heap, endings) in [("shared", &["", "p", "x"][..]), ("inherited", &["", "p"])] {
+            let mut counter = Counter::start("sandbox/wide_heap.c", &["/counter", heap]);
+            counter.ask(b"-");
+            for ending in endings {
+                // The sandbox is served so seldom that its logs are not read meanwhile.
+                let guard = &mut HangGuard::new();
+                let mut carry_out = |order: &[u8]| {
+                    counter.sandbox.give_input(order);
+                    while !counter.sandbox.has_output() {
+                        guard.check().unwrap();
+                        run_for(&mut counter.sandbox, Duration::from_micros(100)).unwrap();
+                        thread::sleep(Duration::from_millis(15));
+                    }
+                    // That ends no epoch.
+                    counter.sandbox.take_output().unwrap();
+                };
+                carry_out(order);
+                let processes = mapping_widely();
+                assert!(!processes.is_empty() || !sandbox::can_track_without_traps().unwrap());
+                // It refuses a range with gaps, though only after it has done the rest.
+                processes.into_iter().for_each(|process| _ = advise(process, LENGTH, libc::MADV_PAGEOUT));
+                if !ending.is_empty() {
+                    carry_out(ending.as_bytes());
+                }
+                counter.commit();
+            }
+            assert_eq!(counter.fail_over().ask(b"c"), (endings.len() * pages).to_string(), "{heap}");
+        }
+    });
+    on_its_own_thread.join().unwrap();
+}
+
 /// Raises every counter four times: `disturbed` does the second round, and a failover comes before the last.
 fn count_through(command: &'static [&str], disturbed: fn(&mut Counter, HostMapping)) {
     // Host processes are children of the thread that made the sandbox.
@@ -104,6 +152,31 @@ fn count_through(command: &'static [&str], disturbed: fn(&mut Counter, HostMappi
 fn raise_all(counter: &mut Counter, expected: &str, before_cut: impl Fn()) {
     let wrong = Vec::from_iter((0..PAGES).filter(|_| counter.ask_and(b".", &before_cut) != expected));
     assert!(wrong.is_empty(), "these counters did not reach {expected}: {wrong:?}");
+}
+
+fn advise(process: Pid, length: usize, advice: i32) -> io::Result<()> {
+    let process = pidfd_open(process, PidfdFlags::empty()).unwrap();
+    let range = libc::iovec { iov_base: ADDRESS as *mut _, iov_len: length };
+    // SAFETY: `range` is only read, and its addresses are another process's.
+    match unsafe { libc::syscall(libc::SYS_process_madvise, process.as_raw_fd(), &range, 1, advice, 0) } {
+        ..0 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
+    }
+}
+
+/// The host processes that map more of the heap at once than a mapping that is not wide can.
+fn mapping_widely() -> Vec<Pid> {
+    let is_wide = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        let [start, end] = [start, end].map(|it| u64::from_str_radix(it, 16).unwrap());
+        Some((ADDRESS..ADDRESS + (80 << 20)).contains(&start) && end - start > 32 << 20)
+    };
+    let maps_widely = |child: &&str| {
+        let maps = fs::read_to_string(format!("/proc/{child}/maps")).unwrap_or_default();
+        maps.lines().any(|line| is_wide(line) == Some(true))
+    };
+    let children = fs::read_to_string("/proc/thread-self/children").unwrap();
+    children.split_whitespace().filter(maps_widely).filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect()
 }
 
 /// The counters' pages, in the host process.
@@ -135,13 +208,7 @@ impl HostMapping {
     }
 
     fn advise(&self, advice: i32) -> io::Result<()> {
-        let process = pidfd_open(self.process, PidfdFlags::empty()).unwrap();
-        let range = libc::iovec { iov_base: ADDRESS as *mut _, iov_len: LENGTH };
-        // SAFETY: `range` is only read, and its addresses are another process's.
-        match unsafe { libc::syscall(libc::SYS_process_madvise, process.as_raw_fd(), &range, 1, advice, 0) } {
-            ..0 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
-        }
+        advise(self.process, LENGTH, advice)
     }
 
     /// Maps the same shared pages here, and has the host move them for everyone, as compaction does.

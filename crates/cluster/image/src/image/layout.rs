@@ -64,6 +64,36 @@ impl Image {
         }
     }
 
+    /// The whole granules around an offset that are wanted, need no copy, and follow each other in the file as they do
+    /// in the object. The layout is that of them all. Unless it `may_pin`, each is at home.
+    pub fn lay_out_run(
+        &self,
+        object: ObjectId,
+        offset: u64,
+        may_pin: bool,
+        is_wanted: impl Fn(Range<u64>) -> bool,
+    ) -> Option<(Range<u64>, Layout)> {
+        let lay_out = |start: u64| {
+            is_wanted(start..start + GRANULE).then_some(())?;
+            let Layout { offset, to_copy, pin, .. } = self.lay_out(object, start..start + GRANULE);
+            (to_copy.is_empty() && (may_pin || pin.is_none())).then_some((offset?.wrapping_sub(start), pin))
+        };
+        let own = offset - offset % GRANULE;
+        let (shift, pin) = lay_out(own)?;
+        let (mut run, mut pins) = (own..own + GRANULE, Vec::from_iter(pin));
+        let mut follows =
+            |start: u64| lay_out(start).filter(|it| it.0 == shift).map(|(_, pin)| pins.extend(pin)).is_some();
+        while run.start.checked_sub(GRANULE).is_some_and(&mut follows) {
+            run.start -= GRANULE;
+        }
+        while follows(run.end) {
+            run.end += GRANULE;
+        }
+        let pin = (!pins.is_empty()).then(|| Arc::new(pins) as Hold);
+        let layout = Layout { offset: Some(shift.wrapping_add(run.start)), pin, ..Layout::default() };
+        Some((run, layout))
+    }
+
     /// For pages that [`lay_out`](Self::lay_out) would copy only because of their holes. The caller must watch what those take.
     pub fn lay_out_sparse(&self, object: ObjectId, bytes: Range<u64>) -> Option<Layout> {
         let held = self.count_pages(object, bytes.start - bytes.start % GRANULE);

@@ -80,7 +80,7 @@ impl Memory {
         areas: &[Mapping],
     ) -> Result<(), Error> {
         let process = self.mappings.process_of(space)?;
-        if cache.is_unused && self.platform.tracking() == Tracking::Logged {
+        if (cache.is_unused || cache.mappings.is_empty()) && self.platform.tracking() == Tracking::Logged {
             // Nothing has been written yet, so the first cut need not scan it all.
             self.platform.take_unlogged_faults(process)?;
         }
@@ -186,12 +186,11 @@ impl Memory {
             HostMapping::of_live(cached.range.clone(), (object, offset), place, access_of(area), traps_holes)
         });
         let Some(mapping) = mapping.filter(|it| it.origin == Some(cached.origin)) else { return Ok(None) };
-        if cached.is_wide && self.wide_live_run((object, offset), &pages)?.is_none_or(|(run, _)| run != pages)
-            || !traps_holes && self.live.lacks_any(object, &pages)
-        {
-            return Ok(None);
+        if !cached.is_wide {
+            return Ok((traps_holes || !self.live.lacks_any(object, &pages)).then_some(mapping));
         }
-        Ok(Some(if cached.is_wide { self.witnessed(mapping.widened())? } else { mapping }))
+        let run = self.wide_live_run((object, offset), &pages)?;
+        Ok(run.filter(|it| it.bytes == pages && (traps_holes || !it.lacks_pages)).map(|_| mapping.widened()))
     }
 }
 

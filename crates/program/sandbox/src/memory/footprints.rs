@@ -3,10 +3,11 @@
 //! The primary keeps a *footprint* of each lasting space in the image, so it reaches whoever might go on from there. It is
 //! only advice. One that is old, garbled or made up costs time, since every mapping is checked as it is taken over.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use abi::USER_TOP;
-use image::{GRANULE, Image, PAGE};
+use image::{GRANULE, Image, OBJECT_LIMIT, PAGE};
 use kernel::SpaceId;
 use platform::Access;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,12 +15,14 @@ use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
 use super::live::granule_start;
-use super::mappings::{self, CachedMapping, Origin};
+use super::mappings::{self, CachedMapping, Origin, PageName};
+use super::stretches::STRETCH;
 use super::{EVERYWHERE, Memory};
 
 const KIND: Kind = Kind(135);
 /// Enough for a heap of 16 GiB.
 const MOST_MAPPINGS: usize = 8192;
+const MOST_WIDE: usize = 64;
 const MOST_CARRIERS: usize = 8;
 const MOST_PATCHED: usize = 512;
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
@@ -39,6 +42,41 @@ pub(crate) struct Footprint {
     pub(super) mappings: Vec<CachedMapping>,
     /// The pages that have overlays, in order.
     pub(super) patched: Vec<u64>,
+    /// In order. These are stored after the rest, where a build that knows none doesn't look. Once it is loaded, the
+    /// private ones are among `mappings`.
+    #[serde(skip)]
+    pub(super) wide: Vec<Wide>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Wide {
+    pub range: Range<u64>,
+    /// The first, unless it is private.
+    pub live_page: Option<PageName>,
+    pub is_writable: bool,
+    pub is_executable: bool,
+}
+
+impl Wide {
+    pub fn access(&self) -> Access {
+        Access { write: self.is_writable, execute: self.is_executable }
+    }
+
+    /// Cuts a private one into the runs that this image has there.
+    fn place(&self, image: &Image, space: SpaceId) -> Vec<CachedMapping> {
+        let (mut runs, mut start) = (Vec::new(), granule_start(self.range.start));
+        while start < self.range.end {
+            let from = start.max(self.range.start);
+            let is_wanted = |granule: Range<u64>| from <= granule.start && granule.end <= self.range.end;
+            let run = image.lay_out_run(space.object(), start, true, is_wanted);
+            start = run.as_ref().map_or(start + GRANULE, |(range, _)| range.end);
+            runs.extend(run.map(|(range, layout)| {
+                let origin = Origin::in_image(&layout, &range, self.access());
+                CachedMapping { range, origin, is_writable: self.is_writable, is_wide: true }
+            }));
+        }
+        runs
+    }
 }
 
 /// A pass over the spaces, a few at each cut.
@@ -75,29 +113,52 @@ impl Footprint {
     }
 
     pub fn mapping_count(&self) -> usize {
-        self.mappings.len()
+        let granules = |it: &CachedMapping| (it.range.end - it.range.start) / GRANULE;
+        let wide = self.mappings.iter().filter(|it| it.is_wide).map(granules).sum::<u64>();
+        // A granule of a run is laid out about so much faster than another.
+        self.mappings.len() + self.wide.len() + wide as usize / 16
     }
 
     /// With the mappings that faults would now open there on this machine.
     pub fn load(image: &Image, space: SpaceId) -> Option<Self> {
-        let Self { carriers, mappings, mut patched } =
-            postcard::from_bytes(image.record(key_of(space))?).ok()?;
+        let (Self { carriers, mut mappings, mut patched, .. }, rest) =
+            postcard::take_from_bytes(image.record(key_of(space))?).ok()?;
+        let mut wide: Vec<Wide> = postcard::from_bytes(rest).unwrap_or_default();
         (image.contains(space.object()) && !image.is_file(space.object())).then_some(())?;
-        let mut end = 0;
-        let is_possible = |CachedMapping { range, origin, is_writable, .. }: &CachedMapping| {
-            let fits = end <= range.start && range.start < range.end && range.end <= USER_TOP.0;
-            end = end.max(range.end);
-            fits && (range.start | range.end).is_multiple_of(PAGE)
-                && origin.blob.is_none_or(|blob| image.needs_blob(blob) && !is_writable)
-        };
-        let mappings =
-            mappings.into_iter().filter(is_possible).flat_map(|joined| place(image, space, joined));
+        let mut is_next = is_next_in_order();
+        mappings.retain(|CachedMapping { range, origin, is_writable, .. }| {
+            is_next(range) && origin.blob.is_none_or(|blob| image.needs_blob(blob) && !is_writable)
+        });
+        let mut is_next = is_next_in_order();
+        wide.truncate(MOST_WIDE);
+        wide.retain(|Wide { range, live_page, .. }| {
+            let next = mappings.get(mappings.partition_point(|it| it.range.end <= range.start));
+            let is_in_a_stretch = |offset: u64| {
+                offset < OBJECT_LIMIT
+                    && offset.is_multiple_of(PAGE)
+                    && offset % STRETCH + (range.end - range.start) <= STRETCH
+            };
+            is_next(range)
+                && next.is_none_or(|it| range.end <= it.range.start)
+                && is_in_a_stretch(live_page.map_or(range.start, |(_, offset)| offset))
+        });
+        let private = Vec::from_iter(wide.extract_if(.., |it| it.live_page.is_none()));
+        let narrow = mappings.into_iter().flat_map(|joined| place(image, space, joined));
+        let placed = private.iter().flat_map(|it| it.place(image, space)).chain(narrow);
+        let mut mappings = Vec::from_iter(placed.take(MOST_MAPPINGS));
+        mappings.sort_by_key(|it| it.range.start);
         patched.truncate(MOST_PATCHED);
-        Some(Self {
-            carriers: carriers.clamp(1, MOST_CARRIERS),
-            mappings: mappings.take(MOST_MAPPINGS).collect(),
-            patched,
-        })
+        Some(Self { carriers: carriers.clamp(1, MOST_CARRIERS), mappings, patched, wide })
+    }
+}
+
+/// Says of one range after another whether it is of whole pages that a program can have, and follows the others.
+fn is_next_in_order() -> impl FnMut(&Range<u64>) -> bool {
+    let mut end = 0;
+    move |range| {
+        let fits = end <= range.start && range.start < range.end && range.end <= USER_TOP.0;
+        end = end.max(range.end);
+        fits && (range.start | range.end).is_multiple_of(PAGE)
     }
 }
 
@@ -123,7 +184,10 @@ impl Memory {
         while mappings < MAPPINGS_AT_A_CUT
             && let Some(space) = self.survey.remaining.pop()
         {
-            match self.footprint_of(space).map(|it| postcard::to_stdvec(&it).expect("it is plain data")) {
+            match self
+                .footprint_of(space)
+                .map(|it| postcard::to_stdvec(&(&it, &it.wide)).expect("it is plain data"))
+            {
                 Some(bytes) if self.image.record(key_of(space)) == Some(&bytes) => {}
                 Some(bytes) => self.image.put(key_of(space), &bytes),
                 None => self.image.delete(key_of(space)),
@@ -186,6 +250,12 @@ impl Memory {
             }
             code_end = mapping.range.end;
         }
+        footprint.wide = Vec::from_iter(self.mappings.wide_in(space).take(MOST_WIDE).map(|it| Wide {
+            range: it.range.clone(),
+            live_page: it.first_live_page(),
+            is_writable: it.is_writable,
+            is_executable: it.origin.is_some_and(|origin| origin.is_executable),
+        }));
         Some(footprint)
     }
 }

@@ -6,17 +6,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use image::{Bitmap, GRANULE, Image, PAGE};
 use kernel::SpaceId;
-use platform::SharedMemory;
+use platform::{LentFile, Platform, SharedMemory};
 use state::ObjectId;
 
 use super::mappings::PageName;
 use super::pages_of;
-use super::stretches::{STRETCHES, Stretches};
+use super::stretches::{STRETCHES, Stretches, stretch_start};
 use crate::Error;
 
 pub(super) const SIZE: u64 = 1 << 40;
@@ -38,14 +39,21 @@ pub(super) struct Granule {
     /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
     filled: Bitmap,
     is_own_memory: bool,
-    /// Whether a wide mapping may have written it. From then on, a page that is not in the witness may have a write
-    /// that no process's page tables show.
-    is_witnessed: bool,
+}
+
+pub(super) struct WideRun {
+    pub bytes: Range<u64>,
+    /// Where they start in the memfd.
+    pub place: u64,
+    pub lacks_pages: bool,
+    /// The places of the pages to enter in the witness, before any thread can use the mapping.
+    pub to_enter: Vec<Range<u64>>,
 }
 
 /// Invariant: each slot below `unused` is one granule's, free, or being erased. The stretches lie above.
 pub(super) struct Live {
     memory: Arc<SharedMemory>,
+    lent: Option<LentFile>,
     granules: BTreeMap<GranuleName, Granule>,
     /// Slots that are all hole, and where those begin that were never used.
     free: Vec<u64>,
@@ -74,7 +82,7 @@ fn offsets_of(start: u64, positions: Range<usize>) -> Range<u64> {
 /// Its pages are named by their offsets in the object, and ranges are of whole pages.
 impl Granule {
     fn new(slot: u64, absent: Bitmap) -> Self {
-        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false, is_witnessed: false }
+        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false }
     }
 
     pub fn place(&self, offset: u64) -> u64 {
@@ -96,10 +104,6 @@ impl Granule {
     /// By their offsets, given where the granule starts.
     pub fn absent_runs(&self, start: u64) -> impl Iterator<Item = Range<u64>> {
         self.absent.set_runs().map(move |run| offsets_of(start, run))
-    }
-
-    pub fn is_witnessed(&self) -> bool {
-        self.is_witnessed
     }
 
     pub fn is_filled(&self, offset: u64) -> bool {
@@ -127,7 +131,7 @@ impl Granule {
     }
 
     /// They are holes, and the image holds some of them.
-    pub fn note_only_in_image(&mut self, pages: Range<u64>, held: Bitmap) {
+    fn note_only_in_image(&mut self, pages: Range<u64>, held: Bitmap) {
         debug_assert!(!self.is_own_memory);
         self.set(pages, |page| held.get(page), false);
     }
@@ -145,6 +149,7 @@ impl Live {
         let memory = Arc::new(SharedMemory::new("live pages", SIZE)?);
         Ok(Self {
             memory,
+            lent: None,
             granules: BTreeMap::new(),
             free: Vec::new(),
             unused: OVERLAYS.end,
@@ -155,6 +160,17 @@ impl Live {
 
     pub fn memory(&self) -> &SharedMemory {
         &self.memory
+    }
+
+    pub fn lend(&mut self, platform: &mut Platform) -> Result<LentFile, Error> {
+        match self.lent {
+            Some(file) => Ok(file),
+            None => Ok(*self.lent.insert(platform.lend(self.memory.as_fd())?)),
+        }
+    }
+
+    pub fn lent(&self) -> Option<LentFile> {
+        self.lent
     }
 
     pub fn len(&self) -> usize {
@@ -222,12 +238,18 @@ impl Live {
         &self.stretches
     }
 
-    /// Has the granules around an offset lie in order from now on, if there is room. One of them must be added next.
-    pub fn reserve_stretch(&mut self, object: ObjectId, offset: u64, user: SpaceId) {
+    /// Has the granules around an offset lie in order from now on, if there is room.
+    pub fn reserve_stretch(&mut self, object: ObjectId, offset: u64, user: Option<SpaceId>) {
         if self.get(object, offset).is_none() {
             self.take_back_erased();
             self.stretches.reserve(object, offset, user);
         }
+    }
+
+    /// For a warm sandbox, which has no granules: frees all stretches but those with these places.
+    pub fn keep_stretches_at(&mut self, places: impl Iterator<Item = u64>) {
+        debug_assert!(self.granules.is_empty());
+        self.stretches.keep_only(&places.map(stretch_start).collect());
     }
 
     /// Those that have some of an object's bytes, with their starts.
@@ -241,37 +263,63 @@ impl Live {
             .any(|(start, it)| it.lacks_any(pages.start.max(start)..pages.end.min(start + GRANULE)))
     }
 
-    /// Adds every granule that has some of these bytes. Gives the part of them around `offset` that lies in order.
-    pub fn add_run(
+    /// For bytes within a stretch that a wide mapping is to show. Adds their granules, and gives the part of them around
+    /// `offset` that lies there. A thousand processes ask for the same, and only the first looks at each granule.
+    pub fn widen(
         &mut self,
         image: &Image,
         (object, offset): PageName,
         bytes: &Range<u64>,
-    ) -> Result<Range<u64>, Error> {
-        let mut starts = (granule_start(bytes.start)..bytes.end).step_by(GRANULE as usize);
-        if self.granules_in(object, bytes).count() < starts.clone().count() {
-            starts.try_for_each(|start| self.get_or_add(image, object, start).map(drop))?;
+    ) -> Result<Option<WideRun>, Error> {
+        let slot = self.get_or_add(image, object, offset)?.slot;
+        if self.stretches.place(object, granule_start(offset)) != Some(slot) {
+            return Ok(None);
         }
-        let shift =
-            self.get(object, offset).expect("it is among the bytes").place(offset).wrapping_sub(offset);
-        let mut run = bytes.clone();
-        for (start, _) in
-            self.granules_in(object, bytes).filter(|(start, it)| it.slot.wrapping_sub(*start) != shift)
-        {
-            if start < offset { run.start = start + GRANULE } else { run.end = run.end.min(start) }
+        let (first, mut known) = (stretch_start(offset), *self.stretches.known_mut(slot));
+        let mut run = WideRun {
+            bytes: bytes.clone(),
+            place: stretch_start(slot),
+            lacks_pages: false,
+            to_enter: Vec::new(),
+        };
+        for start in (granule_start(bytes.start)..bytes.end).step_by(GRANULE as usize) {
+            let (index, slot) = (((start - first) / GRANULE) as usize, run.place + (start - first));
+            if known.witnessed.get(index) && (run.lacks_pages || known.complete.get(index)) {
+                continue;
+            }
+            let granule = self.get_or_add(image, object, start)?;
+            match granule.slot == slot {
+                true => {}
+                false if start < offset => {
+                    (run.bytes.start, run.lacks_pages) = (start + GRANULE, false);
+                    continue;
+                }
+                false => {
+                    run.bytes.end = start;
+                    break;
+                }
+            }
+            if !known.witnessed.get(index) {
+                run.to_enter.extend(granule.filled.set_runs().map(|pages| offsets_of(slot, pages)));
+            }
+            known.witnessed.set(index, true);
+            known.complete.set(index, granule.absent.is_empty());
+            run.lacks_pages |= granule.lacks_any(bytes.start.max(start)..bytes.end.min(start + GRANULE));
         }
-        Ok(run)
+        *self.stretches.known_mut(slot) = known;
+        run.place += run.bytes.start - first;
+        Ok(Some(run))
     }
 
-    /// For bytes that a wide mapping is about to show. Gives the places of the pages to enter in the witness first.
-    pub fn begin_witnessing(&mut self, object: ObjectId, bytes: &Range<u64>) -> Vec<Range<u64>> {
-        let mut places = Vec::new();
-        for (_, granule) in self.granules.range_mut(names_in(object, bytes)) {
-            if !std::mem::replace(&mut granule.is_witnessed, true) {
-                places.extend(granule.filled.set_runs().map(|run| offsets_of(granule.slot, run)));
-            }
-        }
-        places
+    pub fn is_witnessed(&self, object: ObjectId, offset: u64) -> bool {
+        self.get(object, offset).is_some_and(|granule| self.stretches.is_witnessed(granule.slot))
+    }
+
+    /// For pages of a granule that are holes now, and of which the image holds some.
+    pub fn note_only_in_image(&mut self, image: &Image, object: ObjectId, pages: Range<u64>) {
+        let granule = self.granules.get_mut(&(object, granule_start(pages.start))).expect("it is live");
+        granule.note_only_in_image(pages.clone(), image.pages_held(object, granule_start(pages.start)));
+        self.stretches.forget(granule.slot, |known| [&mut known.complete]);
     }
 
     /// The granules that overlap some bytes, and their parts of them.
@@ -296,6 +344,7 @@ impl Live {
     pub fn check_invariants(&self) {
         for (name, granule) in &self.granules {
             assert!(granule.absent.set_runs().flatten().all(|page| !granule.filled.get(page)), "{name:x?}");
+            assert!(!self.stretches.is_complete(granule.slot) || granule.absent.is_empty(), "{name:x?}");
             assert!(!granule.is_own_memory || granule.absent.is_empty(), "{name:x?}");
         }
         let mut slots =
@@ -312,6 +361,9 @@ impl Live {
         let removed: Vec<Granule> =
             names.into_iter().filter_map(|name| self.granules.remove(&name)).collect();
         let slots: Vec<u64> = removed.iter().map(|granule| granule.slot).collect();
+        slots
+            .iter()
+            .for_each(|&slot| self.stretches.forget(slot, |it| [&mut it.complete, &mut it.witnessed]));
         let (memory, erased) = (Arc::clone(&self.memory), self.erased.0.clone());
         let erase = move || {
             slots
@@ -345,7 +397,7 @@ mod tests {
     fn a_large_heap_lies_in_order_whatever_was_touched_first() {
         let (mut image, mut live, heap) = (Image::new().unwrap(), Live::new().unwrap(), ObjectId(1));
         let starts = (0..16 * GRANULE).step_by(GRANULE as usize);
-        live.reserve_stretch(heap, 5 * GRANULE, SpaceId(2));
+        live.reserve_stretch(heap, 5 * GRANULE, None);
         image.create(heap).unwrap();
         starts.clone().for_each(|start| image.write(heap, start, b"held").unwrap());
         let first = live.get_or_add(&image, heap, 5 * GRANULE).unwrap().slot - 5 * GRANULE;

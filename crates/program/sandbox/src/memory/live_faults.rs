@@ -50,7 +50,7 @@ impl Memory {
     fn map_live(&mut self, fault: &Fault, plan: &LivePlan) -> Result<(), Error> {
         let object = fault.object;
         if plan.takes_a_stretch && !fault.is_in_own_memory() {
-            self.live.reserve_stretch(object, fault.offset, fault.space);
+            self.live.reserve_stretch(object, fault.offset, Some(fault.space));
         }
         let may_be_wide = plan.wide > 0 && self.platform.tracking() == Tracking::Logged;
         if may_be_wide && !fault.is_in_own_memory() && self.map_wide_live(fault, plan.wide)? {
@@ -137,7 +137,7 @@ impl Memory {
         let batch = Vec::from_iter(self.live.incomplete(object).chain(untouched).take(plan.bulk_granules));
         for &start in &batch {
             if plan.takes_a_stretch {
-                self.live.reserve_stretch(object, start, fault.space);
+                self.live.reserve_stretch(object, start, Some(fault.space));
             }
             self.live.get_or_add(&self.image, object, start)?;
         }

@@ -74,7 +74,6 @@ pub(crate) struct Memory {
     policy: FaultPolicy,
     survey: Survey,
     next_to_scrub: scrub::Cursor,
-    lent_live: Option<LentFile>,
     lent_image: Option<LentFile>,
     /// Of the live pages.
     witness: Option<Witness>,
@@ -107,7 +106,6 @@ impl Memory {
             policy: FaultPolicy::new(),
             survey: Survey::default(),
             next_to_scrub: scrub::START,
-            lent_live: None,
             witness: None,
             lent_image: lent_image.map(|(file, _)| file),
         }
@@ -118,7 +116,7 @@ impl Memory {
     pub fn clear(mut self) -> Result<(EmptySandbox, Image), Error> {
         self.platform.clear()?;
         self.blob_pages.take_back(&mut self.platform)?;
-        for file in [self.lent_live, self.lent_image].into_iter().flatten() {
+        for file in [self.live.lent(), self.lent_image].into_iter().flatten() {
             self.platform.take_back(file)?;
         }
         Ok((EmptySandbox::of(self.platform, self.blob_pages)?, self.image))
@@ -190,10 +188,7 @@ impl Memory {
     }
 
     fn lent_live(&mut self) -> Result<LentFile, Error> {
-        match self.lent_live {
-            Some(file) => Ok(file),
-            None => Ok(*self.lent_live.insert(self.platform.lend(self.live.memory().as_fd())?)),
-        }
+        self.live.lend(&mut self.platform)
     }
 
     fn lent_image(&mut self) -> Result<LentFile, Error> {
@@ -229,7 +224,7 @@ impl Memory {
                             (self.live.get(object, part).expect("what is mapped is live"), part.max(offset));
                         assert_eq!(granule.place(at), shift.wrapping_add(range.start + (at - offset)));
                         assert!(object != space.object() || granule.is_own_memory() && offset == range.start);
-                        assert!(granule.is_witnessed() || !(mapping.is_wide && mapping.is_writable));
+                        assert!(self.live.is_witnessed(object, at) || !mapping.is_wide);
                     }
                     let lacks_pages = self.live.lacks_any(object, &pages);
                     assert!(traps_holes || !lacks_pages, "{range:x?} would show zeros for absent pages");

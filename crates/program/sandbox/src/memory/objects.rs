@@ -80,8 +80,7 @@ impl Memory {
         self.discard_live(object, from)?;
         self.discard_live(object, onto.clone())?;
         for part in self.live.overlapping(object, &onto) {
-            let held = self.image.pages_held(object, granule_start(part.start));
-            self.live.get_mut(object, part.start).expect("it was just found").note_only_in_image(part, held);
+            self.live.note_only_in_image(&self.image, object, part);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Parts of the memfd of live pages in which a large object's granules lie in order, so that one host mapping can
 //! cover them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use image::{Bitmap, GRANULE};
@@ -22,11 +22,23 @@ fn position(offset: u64) -> usize {
     (offset % STRETCH / GRANULE) as usize
 }
 
+/// Of a stretch's granules, by their slots.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Known {
+    /// Those that a wide mapping has shown. If the witness lacks one of their pages, that may have a write which no
+    /// process's page tables show.
+    pub witnessed: Bitmap,
+    /// Some of those that have no absent page.
+    pub complete: Bitmap,
+}
+
 struct Stretch {
     name: GranuleName,
     /// The slots that are a granule's, or are being erased. It ends with the last of them.
     taken: Bitmap,
-    first_user: SpaceId,
+    known: Known,
+    /// A backup makes it for no space in particular.
+    first_user: Option<SpaceId>,
 }
 
 /// Invariant: each is the other's inverse.
@@ -38,14 +50,17 @@ pub(super) struct Stretches {
 
 impl Stretches {
     /// Does nothing if the offset has one, or there is no room.
-    pub fn reserve(&mut self, object: ObjectId, offset: u64, first_user: SpaceId) {
+    pub fn reserve(&mut self, object: ObjectId, offset: u64, first_user: Option<SpaceId>) {
         let name = (object, stretch_start(offset));
         if !self.places.contains_key(&name)
             && let Some(place) =
                 STRETCHES.step_by(STRETCH as usize).find(|it| !self.by_place.contains_key(it))
         {
             self.places.insert(name, place);
-            self.by_place.insert(place, Stretch { name, taken: Bitmap::default(), first_user });
+            self.by_place.insert(
+                place,
+                Stretch { name, taken: Bitmap::default(), known: Known::default(), first_user },
+            );
         }
     }
 
@@ -54,12 +69,44 @@ impl Stretches {
         Some(self.places.get(&(object, stretch_start(offset)))? + offset % STRETCH)
     }
 
-    pub fn first_user(&self, object: ObjectId, offset: u64) -> Option<SpaceId> {
-        Some(self.by_place[&stretch_start(self.place(object, offset)?)].first_user)
+    /// Whether the offset has one that was not made for this space.
+    pub fn is_anothers(&self, object: ObjectId, offset: u64, space: SpaceId) -> bool {
+        self.place(object, offset)
+            .is_some_and(|it| self.by_place[&stretch_start(it)].first_user != Some(space))
+    }
+
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// By where they start.
+    pub fn keep_only(&mut self, places: &BTreeSet<u64>) {
+        self.by_place.retain(|place, _| places.contains(place));
+        self.places.retain(|_, place| places.contains(place));
     }
 
     pub fn is_taken(&self, slot: u64) -> bool {
         self.by_place.get(&stretch_start(slot)).is_some_and(|it| it.taken.get(position(slot)))
+    }
+
+    pub fn is_witnessed(&self, slot: u64) -> bool {
+        self.by_place.get(&stretch_start(slot)).is_some_and(|it| it.known.witnessed.get(position(slot)))
+    }
+
+    pub fn is_complete(&self, slot: u64) -> bool {
+        self.by_place.get(&stretch_start(slot)).is_some_and(|it| it.known.complete.get(position(slot)))
+    }
+
+    /// Of the stretch that has this slot.
+    pub fn known_mut(&mut self, slot: u64) -> &mut Known {
+        &mut self.by_place.get_mut(&stretch_start(slot)).expect("the slot is in a stretch").known
+    }
+
+    /// Any slot may be named.
+    pub fn forget<const N: usize>(&mut self, slot: u64, facts: impl FnOnce(&mut Known) -> [&mut Bitmap; N]) {
+        if let Some(stretch) = self.by_place.get_mut(&stretch_start(slot)) {
+            facts(&mut stretch.known).into_iter().for_each(|fact| fact.set(position(slot), false));
+        }
     }
 
     pub fn take_slot(&mut self, (object, start): GranuleName) -> Option<u64> {
@@ -86,15 +133,15 @@ mod tests {
     #[test]
     fn a_slot_is_taken_once_and_a_stretch_serves_another_object_after_its_last_is_back() {
         let (mut stretches, [one, other]) = (Stretches::default(), [1, 2].map(ObjectId));
-        stretches.reserve(one, STRETCH + 5, SpaceId(7));
+        stretches.reserve(one, STRETCH + 5, Some(SpaceId(7)));
         let mut take = |granule: u64| stretches.take_slot((one, STRETCH + granule * GRANULE));
         let slots = [3, 0].map(|granule| STRETCHES.start + granule * GRANULE);
         assert_eq!([3, 0, 3, 512].map(&mut take), [Some(slots[0]), Some(slots[1]), None, None]);
 
         stretches.give_back(slots[0]);
-        assert_eq!(stretches.first_user(one, STRETCH), Some(SpaceId(7)));
+        assert_eq!([7, 8].map(|it| stretches.is_anothers(one, STRETCH, SpaceId(it))), [false, true]);
         stretches.give_back(slots[1]);
-        stretches.reserve(other, 0, SpaceId(8));
+        stretches.reserve(other, 0, None);
         assert_eq!((stretches.place(one, STRETCH), stretches.place(other, 0)), (None, Some(STRETCHES.start)));
     }
 }

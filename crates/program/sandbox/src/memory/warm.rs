@@ -1,9 +1,10 @@
 //! A sandbox that has no kernel and no image yet, and the host processes that a backup makes in it beforehand.
 //!
 //! Each is mapped as a [footprint](super::footprints) says. No thread runs there, so it has no page of its own: its
-//! mappings show the image's memory as the backup changes it, or zeros, or base files. What can become stale is only
+//! mappings show the image's memory as the backup changes it, or zeros, base files, or live pages yet to come. What can become stale is only
 //! where they are, and they are therefore taken over as [cached mappings](super::caching).
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -19,9 +20,9 @@ use platform::{
 use runtime::protocol::WarmProcess;
 
 use super::blob_pages::BlobPages;
-use super::footprints::Footprint;
+use super::footprints::{Footprint, Wide};
 use super::live::Live;
-use super::mappings::CachedMapping;
+use super::mappings::{CachedMapping, Origin};
 use crate::Error;
 use crate::base::BaseFiles;
 
@@ -108,6 +109,9 @@ impl EmptySandbox {
     pub(crate) fn keep_only(&mut self, spaces: &[SpaceId]) -> Result<(), Error> {
         let mut others = self.warm.extract_if(.., |space, _| spaces.binary_search(space).is_err());
         others.try_for_each(|(_, warm)| self.platform.destroy_process(warm.id))?;
+        let mapped = self.warm.values().flat_map(|it| &it.mapped).filter(|it| it.origin.live.is_some());
+        self.live
+            .keep_stretches_at(mapped.filter_map(|it| Some(it.origin.shift?.wrapping_add(it.range.start))));
         self.platform.expect_processes(spaces.len());
         Ok(self.platform.require_all_alive()?)
     }
@@ -119,6 +123,7 @@ impl EmptySandbox {
         wanted: &Footprint,
         base: &mut BaseFiles,
     ) -> Result<bool, Error> {
+        let all = self.with_wide_live(wanted);
         let Some(warm) = self.warm.get_mut(&space) else {
             let has_room = self.warm.len() < self.platform.most_processes();
             return if has_room { self.add_process(space).map(|()| false) } else { Ok(true) };
@@ -131,7 +136,7 @@ impl EmptySandbox {
         if self.platform.carriers_of(id).count() < wanted.carriers {
             return Ok(self.platform.add_carrier(id).map(|_| false)?);
         }
-        let stale = warm.mapped.extract_if(.., |it| !is_among(&wanted.mappings, it)).take(MAPPINGS_IN_A_STEP);
+        let stale = warm.mapped.extract_if(.., |it| !is_among(&all, it)).take(MAPPINGS_IN_A_STEP);
         let stale = Vec::from_iter(stale);
         if !stale.is_empty() {
             return Ok(stale
@@ -140,13 +145,13 @@ impl EmptySandbox {
                 .map(|()| false)?);
         }
 
-        let takes_private = self.platform.tracking() == Tracking::Logged;
+        let is_logged = self.platform.tracking() == Tracking::Logged;
         let is_missing =
-            |it: &&CachedMapping| (takes_private || !it.origin.is_private()) && !is_among(&warm.mapped, it);
-        let missing = Vec::from_iter(wanted.mappings.iter().filter(is_missing).cloned());
+            |it: &&CachedMapping| (is_logged || it.origin.blob.is_some()) && !is_among(&warm.mapped, it);
+        let missing = Vec::from_iter(all.iter().filter(is_missing).cloned());
         let is_one_mapping = |mapping: &CachedMapping, next: &CachedMapping| {
-            (mapping.range.end, mapping.origin, mapping.is_writable)
-                == (next.range.start, next.origin, next.is_writable)
+            (mapping.range.end, mapping.origin, mapping.is_writable, mapping.is_wide)
+                == (next.range.start, next.origin, next.is_writable, next.is_wide)
         };
         let room = MOST_CODE.saturating_sub(self.blob_pages.filled_bytes());
         let joined = |run: &[CachedMapping]| CachedMapping {
@@ -154,7 +159,7 @@ impl EmptySandbox {
             ..run[0]
         };
         let fits =
-            |CachedMapping { range, origin, .. }| origin.is_private() || range.end - range.start <= room;
+            |CachedMapping { range, origin, .. }| origin.blob.is_none() || range.end - range.start <= room;
         let mut runs = missing.chunk_by(is_one_mapping).flat_map(|run| run.chunks(MAPPINGS_IN_A_STEP));
         let Some(run) = runs.find(|run| fits(joined(run))) else { return Ok(true) };
         if self.warm.values().map(|it| it.mapped.len()).sum::<usize>() >= MOST_MAPPINGS {
@@ -167,6 +172,21 @@ impl EmptySandbox {
         Ok(false)
     }
 
+    /// All of a footprint's mappings. Those of live pages get their stretches, and trap every page since none is there.
+    fn with_wide_live<'a>(&mut self, footprint: &'a Footprint) -> Cow<'a, [CachedMapping]> {
+        let mut all = Cow::from(&footprint.mappings);
+        for wide @ &Wide { is_writable, .. } in &footprint.wide {
+            let Some((object, offset)) = wide.live_page else { continue };
+            self.live.reserve_stretch(object, offset, None);
+            let Some(place) = self.live.stretches().place(object, offset) else { continue };
+            let (origin, range) =
+                (Origin::in_live(place, &wide.range, wide.access(), true), wide.range.clone());
+            let at = all.partition_point(|it| it.range.start < range.start);
+            all.to_mut().insert(at, CachedMapping { range, origin, is_writable, is_wide: true });
+        }
+        all
+    }
+
     fn add_process(&mut self, space: SpaceId) -> Result<(), Error> {
         let id = self.platform.create_process()?;
         self.platform.add_carrier(id)?;
@@ -175,9 +195,15 @@ impl EmptySandbox {
     }
 
     fn map(&mut self, id: ProcessId, mapping: CachedMapping, base: &mut BaseFiles) -> Result<(), Error> {
-        let (CachedMapping { range, origin, is_writable, .. }, protected) = (mapping, Protected::All);
+        let CachedMapping { range, origin, is_writable, is_wide } = mapping;
+        let protected = if is_wide { Protected::OnceTouched } else { Protected::All };
         let access = Access { write: is_writable, execute: origin.is_executable };
         let offset = origin.shift.map(|shift| shift.wrapping_add(range.start));
+        if let Some((live, offset)) = origin.live.zip(offset) {
+            let file = self.live.lend(&mut self.platform)?;
+            let mapping = Mapping { range, file, offset, access, traps_holes: live.traps_holes, protected };
+            return Ok(self.platform.map(id, &mapping, false)?);
+        }
         let Some(blob) = origin.blob else {
             let source = offset.map(|offset| (self.lent_image.expect("it was made for an image").0, offset));
             let mapping =

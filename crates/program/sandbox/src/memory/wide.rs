@@ -11,12 +11,12 @@
 
 use std::ops::Range;
 
-use image::{GRANULE, Hold, Layout, PAGE};
+use image::{Layout, PAGE};
 use kernel::SpaceId;
 use platform::{Access, PrivateMapping, Protected, Witness};
 use state::ObjectId;
 
-use super::live::{self, granule_start};
+use super::live::{self, WideRun};
 use super::mappings::{HostMapping, PageName, intersection};
 use super::policy::Fault;
 use super::stretches::STRETCH;
@@ -36,40 +36,25 @@ impl Memory {
     pub(super) fn map_wide_live(&mut self, fault: &Fault, block: u64) -> Result<bool, Error> {
         let room = intersection(&self.room_around(fault, block), &fault.block(STRETCH));
         let bytes = fault.offset_of(room.start)..fault.offset_of(room.end);
-        let Some((run, place)) = self.wide_live_run((fault.object, fault.offset), &bytes)? else {
-            return Ok(false);
-        };
-        let range = room.start + (run.start - bytes.start)..room.end - (bytes.end - run.end);
-        let traps_holes = self.live.lacks_any(fault.object, &run);
-        let mapping =
-            HostMapping::of_live(range, (fault.object, run.start), place, fault.access, traps_holes);
-        let (mapping, file) = (self.witnessed(mapping.widened())?, self.lent_live()?);
-        self.map_shared(fault.space, mapping, (file, place), fault.access.execute, fault.has_company)?;
+        let Some(run) = self.wide_live_run((fault.object, fault.offset), &bytes)? else { return Ok(false) };
+        let range = room.start + (run.bytes.start - bytes.start)..room.end - (bytes.end - run.bytes.end);
+        let (page, file) = ((fault.object, run.bytes.start), self.lent_live()?);
+        let mapping = HostMapping::of_live(range, page, run.place, fault.access, run.lacks_pages).widened();
+        self.map_shared(fault.space, mapping, (file, run.place), fault.access.execute, fault.has_company)?;
         Ok(true)
     }
 
-    /// For bytes within a stretch: makes them live, and gives those around a page that lie there, and their place.
+    /// As [`Live::widen`](live::Live::widen), and the witness has then got its pages.
     pub(super) fn wide_live_run(
         &mut self,
-        (object, offset): PageName,
+        page: PageName,
         bytes: &Range<u64>,
-    ) -> Result<Option<(Range<u64>, u64)>, Error> {
-        let place = self.live.get_or_add(&self.image, object, offset)?.place(offset);
-        if self.live.stretches().place(object, offset) != Some(place) {
-            return Ok(None);
-        }
-        let run = self.live.add_run(&self.image, (object, offset), bytes)?;
-        self.accounting.add_live_bytes(run.end - run.start);
-        Ok(Some((run.clone(), place - (offset - run.start))))
-    }
-
-    /// For a wide mapping of live pages, before any thread can use it.
-    pub(super) fn witnessed(&mut self, mapping: HostMapping) -> Result<HostMapping, Error> {
-        if let Some((object, bytes)) = mapping.live_bytes().filter(|_| mapping.is_writable) {
-            let (witness, places) = (self.witness()?, self.live.begin_witnessing(object, &bytes));
-            self.platform.enter_in(witness, places)?;
-        }
-        Ok(mapping)
+    ) -> Result<Option<WideRun>, Error> {
+        let Some(mut run) = self.live.widen(&self.image, page, bytes)? else { return Ok(None) };
+        self.accounting.add_live_bytes(run.bytes.end - run.bytes.start);
+        let witness = self.witness()?;
+        self.platform.enter_in(witness, run.to_enter.drain(..))?;
+        Ok(Some(run))
     }
 
     /// Marks the pages as dirty that a process may have written unseen, among some bytes of a doubted stretch.
@@ -84,7 +69,7 @@ impl Memory {
         let mut places = Vec::new();
         for missing in self.platform.missing_from(witness, self.live.memory(), whole_pages)? {
             for part in self.live.overlapping(object, &(offset_of(missing.start)..offset_of(missing.end))) {
-                if self.live.get(object, part.start).is_some_and(|granule| granule.is_witnessed()) {
+                if self.live.is_witnessed(object, part.start) {
                     self.dirty.mark_dirty(pages_of(part.clone()).map(|page| (object, page)));
                     places.push(place_of(part.start)..place_of(part.end));
                 }
@@ -109,8 +94,7 @@ impl Memory {
         Ok(())
     }
 
-    /// The whole granules around an address, within `room`, that follow each other in the image as they do in the space.
-    /// The layout is that of them all.
+    /// As [`Image::lay_out_run`](image::Image::lay_out_run), of the granules in `room` that are not live.
     pub(super) fn private_run(
         &self,
         space: SpaceId,
@@ -118,27 +102,11 @@ impl Memory {
         room: &Range<u64>,
         may_pin: bool,
     ) -> Option<(Range<u64>, Layout)> {
-        let (object, own, mut pins) = (space.object(), granule_start(address), Vec::new());
-        let lay_out = |start: u64| {
-            (room.start <= start && start + GRANULE <= room.end).then_some(())?;
-            self.live.get(object, start).is_none().then_some(())?;
-            let Layout { offset, to_copy, pin, .. } = self.image.lay_out(object, start..start + GRANULE);
-            (to_copy.is_empty() && (may_pin || pin.is_none())).then_some((offset?.wrapping_sub(start), pin))
-        };
-        let (shift, pin) = lay_out(own)?;
-        pins.extend(pin);
-        let mut follows =
-            |start: u64| lay_out(start).filter(|it| it.0 == shift).map(|(_, pin)| pins.extend(pin)).is_some();
-        let mut range = own..own + GRANULE;
-        while range.start.checked_sub(GRANULE).is_some_and(&mut follows) {
-            range.start -= GRANULE;
-        }
-        while follows(range.end) {
-            range.end += GRANULE;
-        }
-        let pin = (!pins.is_empty()).then(|| std::sync::Arc::new(pins) as Hold);
-        let layout = Layout { offset: Some(shift.wrapping_add(range.start)), pin, ..Layout::default() };
-        Some((range, layout))
+        self.image.lay_out_run(space.object(), address, may_pin, |granule| {
+            room.start <= granule.start
+                && granule.end <= room.end
+                && self.live.get(space.object(), granule.start).is_none()
+        })
     }
 
     /// As `prepare_private`, for a [run](Self::private_run).

@@ -76,6 +76,11 @@ impl Origin {
         Self { shift, is_executable: access.execute, ..Self::default() }
     }
 
+    pub fn in_live(place: u64, range: &Range<u64>, access: Access, traps_holes: bool) -> Self {
+        let (shift, live) = (Some(place.wrapping_sub(range.start)), Some(LiveOrigin { traps_holes }));
+        Self { blob: None, shift, is_executable: access.execute, live }
+    }
+
     pub fn is_private(self) -> bool {
         self.blob.is_none() && self.live.is_none()
     }
@@ -104,9 +109,7 @@ impl HostMapping {
         access: Access,
         traps_holes: bool,
     ) -> Self {
-        let (shift, is_executable) = (Some(place.wrapping_sub(range.start)), access.execute);
-        let origin =
-            Origin { shift, is_executable, live: Some(LiveOrigin { traps_holes }), ..Origin::default() };
+        let origin = Origin::in_live(place, &range, access, traps_holes);
         Self {
             origin: Some(origin),
             ..Self::new(range, Kind::Live { object, offset, traps_holes }, access.write)

@@ -184,7 +184,8 @@ impl FaultPolicy {
         LivePlan {
             new_granules,
             run: if has_many { tuning.live_run } else { GRANULE },
-            takes_a_stretch: fault.offset_of(fault.area.end) >= tuning.large_object,
+            takes_a_stretch: fault.offset_of(fault.area.end) >= tuning.large_object
+                || stats.is_shared_heap(fault) && stats.live.stretches().len() < tuning.few_stretches,
             wide: if self.wants_wide_live(fault, stats) { tuning.wide_live } else { 0 },
             fill,
             file_block: if wants_more { tuning.file_readahead } else { PAGE },
@@ -199,7 +200,7 @@ impl FaultPolicy {
     /// A wide mapping costs a comparison for each page that its process reads, which for a file may take the disk. It
     /// pays once several processes would each have to map and protect the same pages.
     fn wants_wide_live(&self, fault: &Fault, stats: &Stats) -> bool {
-        stats.live.stretches().first_user(fault.object, fault.offset).is_some_and(|it| it != fault.space)
+        stats.live.stretches().is_anothers(fault.object, fault.offset, fault.space)
             && (stats.is_shared_heap(fault) || self.is_crowd(stats))
             && self.has_room_for_live_pages(stats)
             && !stats.accounting.has_evicted_live_pages()

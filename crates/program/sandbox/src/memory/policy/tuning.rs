@@ -32,8 +32,9 @@ pub struct Tuning {
     /// The same for wide mappings, or zero.
     pub wide_private: u64,
     pub wide_live: u64,
-    /// An object that is mapped up to this offset gets stretches.
+    /// An object that is mapped up to this offset gets stretches, and so does any shared heap while there are few.
     pub large_object: u64,
+    pub few_stretches: usize,
     /// Among more spaces than this, inherited memory and files get wide mappings.
     pub few_spaces: usize,
 
@@ -99,6 +100,7 @@ impl Tuning {
         wide_private: STRETCH,
         wide_live: STRETCH,
         large_object: 2 * GRANULE,
+        few_stretches: 64,
         few_spaces: 8,
 
         most_readahead: 64 * PAGE,
