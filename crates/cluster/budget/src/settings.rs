@@ -10,12 +10,18 @@ const fn ms(count: u64) -> Duration {
 pub mod rounds {
     use super::*;
 
-    /// The period is this, times the share of the machine that is busy.
-    pub const LONGEST: Duration = ms(7);
+    /// The period is this, divided by what the machine's [room](crate::Room) has beyond a reserve for bursts.
+    pub const WITH_ALL_CORES: Duration = Duration::from_micros(500);
+    pub const RESERVE: f64 = 0.15;
     pub const SHORTEST: Duration = Duration::from_micros(750);
+    pub const LONGEST: Duration = ms(7);
+    /// A service with many packets is what fills a machine, and this period takes a seventh off its cost.
+    pub const LONGEST_FOR_MANY: Duration = ms(12);
     pub const IDLE_MEASURED_OVER: Duration = ms(500);
-    /// Where this many packets take longer than `LONGEST` to come, the share is of their time. A round for fewer is mostly overhead.
-    pub const WORTH_A_ROUND: u32 = 20;
+    /// Packets that come further apart than this are few, and a round for so few is mostly overhead.
+    pub const FEW_PACKETS: Duration = Duration::from_micros(333);
+    /// They gather for this many times the excess, in proportion to how busy the machine is.
+    pub const WORTH_A_ROUND: u32 = 24;
     /// That lengthens the period only up to this.
     pub const LONGEST_FOR_FEW: Duration = ms(6);
     /// A further intake costs about 0.1 ms, and is worth that after a run of this length, for so many requests.

@@ -61,6 +61,12 @@ impl Window {
         self.flights.len()
     }
 
+    /// From the cut of the first epoch in flight to that of the last.
+    pub fn span(&self) -> Duration {
+        let ends = self.flights.front().zip(self.flights.back());
+        ends.map_or(Duration::ZERO, |(first, last)| last.cut_at - first.cut_at)
+    }
+
     pub fn note_path(&mut self, path: Path) {
         let first = first_size(path.round_trip + wait_for_disks(path), path);
         let had_slow_disk = std::mem::replace(&mut self.has_slow_disk, path.has_slow_disk());
@@ -193,6 +199,7 @@ mod tests {
         slow_flush: Duration::ZERO,
         bottleneck: Bottleneck::Backups,
         idle_share: 0.0,
+        room: crate::Room(0.0),
     };
 
     fn cut(began: Moment, index: u64, dirty_bytes: u64, shipped_bytes: u64, still_dirty_bytes: u64) -> Cut {

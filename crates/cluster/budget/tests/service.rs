@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use budget::settings::rounds::{LEAST_PATIENCE, LONGEST, MOST_PATIENCE, SHORTEST, SILENT, WORTH_SHIPPING};
-use budget::{Budget, Cut, Group, Open, Plan, Reading};
+use budget::settings::rounds::{
+    LEAST_PATIENCE, LONGEST, LONGEST_FOR_MANY, MOST_PATIENCE, SHORTEST, SILENT, WORTH_SHIPPING,
+};
+use budget::{Budget, Cut, Group, Open, Plan, Reading, Room};
 use state::Moment;
 
 const US: Duration = Duration::from_micros(1);
@@ -46,7 +48,7 @@ fn serve(clients: Clients, commit_time: Duration) -> Second {
 /// The second second of a program that takes one step over each request.
 fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duration) -> Second {
     let (mut now, mut budget, mut second) = (Moment(0), Budget::new(Moment(0), None), Second::default());
-    budget.path.idle_share = idle_share;
+    (budget.path.idle_share, budget.path.room) = (idle_share, Room(idle_share));
     let (mut arrived, mut unanswered, mut answered) = (Vec::new(), VecDeque::new(), Vec::new());
     let (mut in_flight, mut index) = (VecDeque::<(Moment, u64, Vec<(u16, Moment)>)>::new(), 0);
     if let Clients::Closed(count) = clients {
@@ -89,22 +91,29 @@ fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duratio
 
 #[test]
 fn requests_that_keep_coming_share_an_epoch_and_a_wake_up() {
-    let second = serve_with_idle_share(0.75, Clients::Open(250 * US), 400 * US);
+    let second = serve_with_idle_share(0.45, Clients::Open(250 * US), 400 * US);
     assert!(second.epochs < 700 && second.batches < 700, "{second:?}");
     assert!(second.slowest < 2500 * US, "{second:?}");
 }
 
 #[test]
-fn a_slow_commit_adds_nothing_to_the_gathering() {
+fn a_slow_commit_adds_nothing_to_a_full_machines_gathering() {
     let crawling = serve(Clients::Open(250 * US), 20 * MS);
-    assert!(crawling.slowest < 20 * MS + LONGEST + MS, "{crawling:?}");
+    assert!(crawling.slowest < 20 * MS + LONGEST_FOR_MANY + MS, "{crawling:?}");
+}
+
+#[test]
+fn slow_commits_make_rounds_longer_though_cores_are_idle() {
+    let [quick, slow] = [1, 12].map(|ms| serve_with_idle_share(0.9, Clients::Open(250 * US), ms * MS));
+    assert!(quick.epochs > 900 && slow.epochs < quick.epochs / 3, "{quick:?} {slow:?}");
+    assert!(slow.slowest < 12 * MS + LONGEST, "{slow:?}");
 }
 
 #[test]
 fn idle_cores_are_spent_on_shorter_waits() {
-    let [full, half_full, empty] =
-        [0.0, 0.5, 0.95].map(|idle| serve_with_idle_share(idle, Clients::Open(250 * US), 1200 * US));
-    assert!(full.epochs < half_full.epochs && half_full.epochs < empty.epochs / 3);
+    let [full, busy, empty] =
+        [0.0, 0.3, 0.95].map(|idle| serve_with_idle_share(idle, Clients::Open(250 * US), 1200 * US));
+    assert!(full.epochs < busy.epochs && busy.epochs < empty.epochs / 3);
     assert!(empty.slowest < SHORTEST + 1300 * US, "{empty:?}");
 }
 
@@ -116,7 +125,7 @@ fn a_trickle_gathers_for_longer_than_a_stream() {
 
 #[test]
 fn what_comes_during_a_long_run_is_in_its_epoch_and_nothing_is_left_unfinished() {
-    let second = serve_with_idle_share(0.5, Clients::Open(20 * US), MS);
+    let second = serve_with_idle_share(0.3, Clients::Open(20 * US), MS);
     let (period, run) = (LONGEST / 2, LONGEST / 4);
     assert!(second.unfinished == 0 && second.slowest < period + run / 2 + MS, "{second:?}");
 }

@@ -7,6 +7,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use budget::Room;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::time::ClockId;
@@ -23,6 +24,7 @@ struct Times {
     idle_percent: AtomicU64,
     stolen_percent: AtomicU64,
     giving_way_until: AtomicU64,
+    room_per_mille: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -104,6 +106,14 @@ impl SharedTimes {
 
     pub fn set_stolen_share(self, share: f64) {
         self.times.stolen_percent.store((share * 100.0) as u64, Ordering::Relaxed);
+    }
+
+    pub fn room(self) -> Room {
+        Room(self.times.room_per_mille.load(Ordering::Relaxed).min(1000) as f64 / 1000.0)
+    }
+
+    pub fn set_room(self, room: Room) {
+        self.times.room_per_mille.store((room.0 * 1000.0) as u64, Ordering::Relaxed);
     }
 
     /// Until when some heavy replica is taken to keep to its half of the cores.

@@ -54,6 +54,7 @@ impl Host for Process {
             slow_flush: self.peers.links.slow_flush(self.disk.slow_flush(), self.replica.majority()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
             idle_share: self.sharing.machine.idle_share(),
+            room: self.sharing.machine.room(),
         }
     }
 

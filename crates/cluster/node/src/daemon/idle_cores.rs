@@ -31,7 +31,9 @@ pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<AtomicU32>> {
             let shares = shares_of(&usual);
             // Heavy replicas fill their half of the cores however long the others' epochs are.
             let is_halved = Instant::now() < shared.giving_way_until().get();
-            shared.set_idle_share(if is_halved { shares_of(&light_half(&usual)).idle } else { shares.idle });
+            let light = if is_halved { shares_of(&light_half(&usual)) } else { shares };
+            shared.set_idle_share(light.idle);
+            shared.set_room(shared.room().after(light.idle, light.stolen));
             shared.set_stolen_share(shares.withheld());
             told.store(withheld.dependable_percent(shares), Ordering::Relaxed);
             before = now;
