@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "{{ $labels.gateway }} is not forwarding"
           next_step: Check that no route leads to it, and start it.
+      - alert: GatewayWithoutBfd
+        expr: understudy_gateway_bfd_down == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A router would take 9 s to miss {{ $labels.gateway }}, since BFD is down"
+          next_step: "`journalctl -u understudy-announce` on its machine names the router."
       - alert: ZombieOutputFenced
         expr: rate(understudy_gateway_drops_total{reason="fenced"}[1m]) > 0
         for: 10m

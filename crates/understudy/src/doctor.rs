@@ -8,11 +8,17 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use control::home::Home;
+use routing::path_mtu;
 use rustix::process::{Resource, getrlimit};
+use wire::tunnel::LEAST_MTU;
 use wire::{Credentials, Role};
+
+use crate::operator::enter_its_network;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const RENEW_WITHIN: Duration = DAY.saturating_mul(30);
+/// The tunnel has no use for more.
+const FULL_MTU: u16 = 1500;
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 /// Check this machine's kernel, processor and limits, and say how to mend what is wrong
@@ -160,6 +166,13 @@ const CHECKS: &[Check] = &[
         remedy: "sysctl net.ipv4.ip_forward=1, or for clients on this machine only, `clients = []` in machine.toml",
     },
     Check {
+        name: "network",
+        attempt: |folders| check_mtu(folders.home),
+        is_vital: false,
+        remedy: "give the machines' cards or routes that MTU, or else set `mtu` to it in each machine's cluster.toml, \
+            and restart the nodes and gateways one by one. A cluster needs 1280",
+    },
+    Check {
         name: "certificate",
         attempt: |folders| check_expiry(folders.home),
         is_vital: false,
@@ -241,6 +254,38 @@ fn check_forwarding(home: &Home) -> Result<String> {
     }
     ensure!(setting("net/ipv4/ip_forward")? == 1, "it is off, so clients on other machines get no answer");
     Ok("on".into())
+}
+
+/// The control daemons' machines stand for all, since they are in different racks.
+fn check_mtu(home: &Home) -> Result<String> {
+    if !home.holds_a_cluster() {
+        return Ok("no cluster to try".into());
+    }
+    read_settings(home).ok().context("not tried, since the settings are wrong")?;
+    let cluster = home.cluster()?;
+    let try_ways = || {
+        enter_its_network(home)?;
+        let (mut least, mut was_tried) = (FULL_MTU.min(cluster.mtu.unwrap_or(u16::MAX)), false);
+        for to in &cluster.control {
+            let of_route =
+                path_mtu::of_route(*to).with_context(|| format!("there is no way to {}", to.ip()))?;
+            least = least.min(of_route);
+            ensure!(least >= LEAST_MTU, "the route to {} takes only {least} bytes", to.ip());
+            let Some(carried) = path_mtu::by_pings(*to, LEAST_MTU..=least) else { continue };
+            ensure!(carried > 0, "the path to {} carries less than {LEAST_MTU} bytes", to.ip());
+            ensure!(
+                carried == least,
+                "the path to {} carries only {carried} bytes, and not {least}",
+                to.ip()
+            );
+            was_tried = true;
+        }
+        let how = if was_tried { "carries" } else { "answers no ping, and is taken to carry" };
+        let cost = if least < FULL_MTU { ", so full packets travel as two" } else { "" };
+        Ok(format!("{how} {least} bytes{cost}"))
+    };
+    // The other checks are of this machine's own network.
+    std::thread::scope(|scope| scope.spawn(try_ways).join().expect("it does not panic"))
 }
 
 fn check_expiry(home: &Home) -> Result<String> {

@@ -113,6 +113,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         checks: second_port(machine.listen),
         device: arguments.device,
         services: cluster.service_network,
+        mtu: cluster.mtu,
         clients,
         realm,
         blocks: arguments.blocks.or(machine.blocks).unwrap_or(true),

@@ -1,5 +1,7 @@
 //! `understudy gateways`
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use control::home::Home;
 use wire::Role;
@@ -24,10 +26,15 @@ pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
     if json {
         return print_json(&parts);
     }
+    let warnings = parts
+        .iter()
+        .flat_map(|it| it.warnings.iter().map(|warning| format!("{} warns: {warning}\n", it.name)));
+    let warnings = String::from_iter(warnings);
     let rows = parts.into_iter().map(|it| {
         let state = if it.is_unready { "out of touch".to_owned() } else { it.state.to_string() };
         let [rank, path] = [it.rank, it.path].map(|it| it.unwrap_or("-".to_owned()));
         [it.name, it.role.to_string(), state, it.address.to_string(), rank, path]
     });
-    print_table(["NAME", "ROLE", "STATE", "ADDRESS", "RANK", "PATH"], rows)
+    print_table(["NAME", "ROLE", "STATE", "ADDRESS", "RANK", "PATH"], rows)?;
+    Ok(write!(io::stdout(), "{}{warnings}", if warnings.is_empty() { "" } else { "\n" })?)
 }

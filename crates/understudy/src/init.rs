@@ -3,6 +3,7 @@
 use anyhow::Result;
 use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port};
 use ipnet::Ipv4Net;
+use wire::tunnel::LEAST_MTU;
 use wire::{Identity, Role};
 
 use crate::issue::{self, Address};
@@ -24,6 +25,11 @@ pub struct Arguments {
     /// Where services get their addresses from
     #[arg(long, value_name = "NETWORK", default_value_t = DEFAULT_SERVICE_NETWORK)]
     service_network: Ipv4Net,
+    /// The longest IP packet that the machines' network carries [default: what their routes say]
+    // Keeps a network usable that drops longer packets without a word. Off because full packets then travel as two, and
+    // routes usually know. Set it if `doctor` or `gateways` says so. See journal/small-mtu.md.
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(i64::from(LEAST_MTU)..))]
+    mtu: Option<u16>,
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
@@ -32,7 +38,12 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     if control.is_empty() {
         control = etcd.iter().map(|member| (member.ip(), default_port(Role::Control)).into()).collect();
     }
-    let cluster = ClusterConfig { etcd, control, service_network: arguments.service_network.trunc() };
+    let cluster = ClusterConfig {
+        etcd,
+        control,
+        service_network: arguments.service_network.trunc(),
+        mtu: arguments.mtu,
+    };
     home.found(&cluster)?;
 
     println!("Made a cluster in {}. Keep its `authority` folder private.", home.path().display());

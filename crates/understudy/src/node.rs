@@ -103,6 +103,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let rack = arguments.rack.or(machine.rack).filter(|rack| !rack.trim().is_empty());
     let rack = rack.context("say which rack this node is in, with --rack")?;
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
+    node.mtu = cluster.mtu;
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
     node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);

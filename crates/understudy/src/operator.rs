@@ -49,7 +49,7 @@ pub fn with_view<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T>) 
     control::block_on(work(&Cluster::open_to_view(home)?))
 }
 
-fn enter_its_network(home: &Home) -> Result<()> {
+pub fn enter_its_network(home: &Home) -> Result<()> {
     let link = home.network_namespace();
     if !link.is_symlink() {
         return Ok(());

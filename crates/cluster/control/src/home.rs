@@ -90,6 +90,10 @@ pub struct ClusterConfig {
     pub control: Vec<SocketAddr>,
     /// Where services get their addresses from. Clients route it to the gateways.
     pub service_network: Ipv4Net,
+    /// The longest IP packet that the machines' network carries, if that is less than their routes say.
+    // See `init --mtu`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu: Option<u16>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -272,6 +276,11 @@ impl Home {
         let cluster: ClusterConfig = self.read(CLUSTER_FILE)?;
         ensure!(!cluster.etcd.is_empty(), "{CLUSTER_FILE} lists no etcd member: add their addresses");
         ensure!(!cluster.control.is_empty(), "{CLUSTER_FILE} lists no control daemon: add their addresses");
+        let least = wire::tunnel::LEAST_MTU;
+        ensure!(
+            cluster.mtu.is_none_or(|it| it >= least),
+            "the `mtu` in {CLUSTER_FILE} must be at least {least}"
+        );
         Ok(cluster)
     }
 

@@ -23,7 +23,7 @@ mod unanswered;
 mod witness;
 
 pub use daemon::backlog::{Backlog, Standstills};
-pub use daemon::{Config, Daemon, Handle};
+pub use daemon::{Config, Daemon, Handle, Warning};
 pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;

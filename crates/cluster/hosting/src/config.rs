@@ -27,6 +27,8 @@ pub struct Config {
     pub replica_ports: Range<u16>,
     /// The speed of the machine's link, of which its replicas take turns to use most.
     pub link_mbit: u32,
+    /// The longest IP packet that the machines' network carries, if that is less than their routes say.
+    pub mtu: Option<u16>,
     /// What rebuilds may send from this node, and what they may receive, in bytes a second.
     pub rebuild_rate: u64,
     /// How long a base file that no replica here uses is kept, at least.
@@ -58,6 +60,7 @@ impl Config {
             listen,
             replica_ports: 12_000..16_000,
             link_mbit: 10_000,
+            mtu: None,
             // Two fifths of that.
             rebuild_rate: 500_000_000,
             blob_grace: Duration::from_secs(600),

@@ -68,8 +68,9 @@ pub(super) struct Gateways {
 
 impl Gateways {
     pub fn bind(config: &Config, registry: &Registry, token: Token) -> Result<Self> {
-        let port =
-            super::ports::bind(config, Role::Gateway, |at: SocketAddr| Port::new(UdpSocket::bind(at)?))?;
+        let port = super::ports::bind(config, Role::Gateway, |at: SocketAddr| {
+            Port::new(UdpSocket::bind(at)?, config.mtu)
+        })?;
         registry.register(&mut SourceFd(&port.as_fd().as_raw_fd()), token, Interest::READABLE)?;
         let (keys, masters, queued, stale, buffer) = Default::default();
         Ok(Self {
@@ -158,7 +159,8 @@ impl Gateways {
         session.queue(&self.buffer);
         // It is still in the processor's cache, and the gateway can start on it.
         if session.has_full_train() {
-            session.seal(|train| self.port.send(address, train));
+            let to = session.receiver(address);
+            session.seal(|train| self.port.send(to, train));
         }
     }
 
@@ -174,8 +176,9 @@ impl Gateways {
     pub fn flush(&mut self) {
         for master in self.queued.drain(..) {
             if let Some(key) = self.keys.get_mut(&master) {
-                let address = key.gateway.address;
-                key.session().seal(|train| self.port.send(address, train));
+                let (address, session) = (key.gateway.address, key.session());
+                let to = session.receiver(address);
+                session.seal(|train| self.port.send(to, train));
             }
         }
     }

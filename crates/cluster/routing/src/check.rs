@@ -13,6 +13,8 @@ const MARK: [u8; 4] = *b"way1";
 /// The lengths of a question that wants only the rank, and of one that wants networks too.
 pub(crate) const SHORT: usize = 64;
 pub(crate) const LONG: usize = 1200;
+/// The last byte of a short question, which is otherwise padding, from an announcer whose BFD is down.
+pub(crate) const BFD_IS_DOWN: u8 = 1;
 const BYTES_FOR_A_NETWORK: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,7 @@ pub struct Asked {
     question: Question,
     length: usize,
     from: std::net::SocketAddr,
+    is_bfd_down: bool,
 }
 
 impl Asked {
@@ -65,7 +68,17 @@ impl Asked {
         let mut datagram = [0; LONG];
         let (length, from) = socket.recv_from(&mut datagram)?;
         let question = decode(&datagram[..length]).filter(|_| length >= SHORT);
-        Ok(question.map(|question| Self { question, length, from }))
+        Ok(question.map(|question| Self {
+            question,
+            length,
+            from,
+            is_bfd_down: datagram[SHORT - 1] == BFD_IS_DOWN,
+        }))
+    }
+
+    /// Only the gateway's own machine is believed.
+    pub fn says_bfd_is_down(&self, socket: &UdpSocket) -> bool {
+        self.is_bfd_down && socket.local_addr().is_ok_and(|own| own.ip() == self.from.ip())
     }
 
     pub fn answer(self, socket: &UdpSocket, rank: Rank, offer: &Offer) {

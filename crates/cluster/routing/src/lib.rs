@@ -10,6 +10,7 @@ pub mod check;
 pub mod kernel;
 pub mod netlink;
 pub mod news;
+pub mod path_mtu;
 mod rank;
 pub mod tools;
 mod watch;

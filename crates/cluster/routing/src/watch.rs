@@ -65,6 +65,8 @@ pub(crate) struct Watch {
     round: u64,
     length: Duration,
     pub gateways: Vec<Watched>,
+    /// For the gateways to tell operators.
+    pub is_bfd_down: bool,
 }
 
 impl Watch {
@@ -85,6 +87,7 @@ impl Watch {
             round: 0,
             length,
             gateways: gateways.iter().map(watched).collect(),
+            is_bfd_down: false,
         })
     }
 
@@ -104,6 +107,7 @@ impl Watch {
             // Only every other, or a path that loses long packets would hide the rank too.
             let is_long = gateway.coming.is_some() && self.round.is_multiple_of(2);
             question.resize(if is_long { LONG } else { SHORT }, 0);
+            question[SHORT - 1] = if self.is_bfd_down { check::BFD_IS_DOWN } else { 0 };
             // A link that is down is silence too.
             let _ = self.socket.send_to(&question, gateway.address);
             gateway.silent_rounds = gateway.silent_rounds.saturating_add(1);

@@ -114,6 +114,9 @@ impl Host {
             match (i32::from(chain.head[0]), chain.array(HOOK).map(i32::from_be_bytes)) {
                 (_, None) | (NFPROTO_IPV6 | NFPROTO_ARP | NFPROTO_BRIDGE, _) => {}
                 (NFPROTO_IPV4 | NFPROTO_INET, Some(NF_INET_LOCAL_IN)) => {}
+                // That of `understudy announce` touches only BFD's packets.
+                (NFPROTO_IPV4, Some(NF_INET_LOCAL_OUT))
+                    if chain.text(TABLE).is_some_and(|it| it == "understudy_bfd") => {}
                 (NFPROTO_IPV4 | NFPROTO_INET, Some(NF_INET_LOCAL_OUT)) => has_output_chain = true,
                 _ => anyhow::bail!(
                     "the firewall's table {} sees forwarded packets",

@@ -61,6 +61,7 @@ mod shipped;
 mod shortages;
 mod sizes;
 mod slow_machines;
+mod small_mtu;
 mod strays;
 mod subscribers;
 mod system_files;

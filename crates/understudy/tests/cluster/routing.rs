@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use lab::dev::{GatewayFault, Lag, Layout, Machine, Target};
 use lab::load::Plan;
+use routing::tools::Tool;
 
-use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, uninterrupted};
 
 const FIRST: Machine = Machine::Gateway(1);
 
@@ -96,6 +98,38 @@ fn bgp_prefers_the_better_gateway_and_keeps_the_last_however_bad() {
     cluster.await_route_via(&[1]);
     load.wait_for_answers(200).unwrap();
     assert_unharmed(load);
+}
+
+#[test]
+fn bfd_comes_from_lawful_ports_and_a_gateway_without_it_says_so_and_gives_way() {
+    let cluster = three_nodes(true);
+    cluster.run_redis("kv", "");
+    let router = cluster.lab.network(Machine::Clients).unwrap();
+    let refuse = |packets: &str| {
+        let chain =
+            format!("chain c {{\ntype filter hook input priority 0;\nudp dport 3784 {packets} drop\n}}");
+        router.run(
+            Tool::Nft,
+            &format!("table ip strict\nflush table ip strict\ntable ip strict {{\n{chain}\n}}"),
+        )
+    };
+    refuse(&format!("ip saddr {}", FIRST.address())).unwrap();
+    let table = await_value(|| cluster.ok("gateways"), |table| table.contains("g1 warns: BFD is down"));
+    assert!(!table.contains("g2 warns"), "{table}");
+    cluster.await_route_via(&[2]);
+    assert!(cluster.ok("status").contains("at g1, BFD is down"));
+
+    refuse("udp sport < 49152").unwrap();
+    cluster.await_route_via(&[1, 2]);
+    await_value(|| cluster.ok("gateways"), |table| !table.contains("warns"));
+
+    // BIRD may have drawn a lawful port by chance.
+    let bind =
+        |machine, port| cluster.lab.network(machine)?.within(|| Ok(UdpSocket::bind(("0.0.0.0", port))?));
+    let (listener, low) = (bind(Machine::Node(1), 3784).unwrap(), bind(FIRST, 2000).unwrap());
+    listener.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    low.send_to(b"hello", (Machine::Node(1).address(), 3784)).unwrap();
+    assert!(uninterrupted(|| listener.recv_from(&mut [0; 9])).unwrap().1.port() >= 49152);
 }
 
 fn each_block_has_one_gateway_and_goes_to_another_when_that_fails(bgp: bool) {

@@ -25,6 +25,7 @@ use crate::store::Store;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A part is down once it has missed this many in a row.
 const MISSES: u32 = 3;
+const MOST_WARNINGS: usize = 8;
 
 struct Probe {
     part: Part,
@@ -102,6 +103,7 @@ impl Probe {
                 is_unready: false,
                 rank: None,
                 path: None,
+                warnings: Vec::new(),
             },
             misses: 0,
             connection: None,
@@ -112,6 +114,7 @@ impl Probe {
     /// Says whether its state has changed.
     async fn take(&mut self, credentials: &Credentials, store: &Store) -> bool {
         (self.part.is_unready, self.part.rank, self.part.path) = (false, None, None);
+        self.part.warnings.clear();
         let answered = matches!(timeout(PROBE_EVERY, self.ask(credentials, store)).await, Ok(Ok(())));
         self.misses = if answered { 0 } else { self.misses.saturating_add(1) };
         self.part.alarms.retain(|_| self.misses < MISSES);
@@ -149,6 +152,9 @@ impl Probe {
             answer["path"].as_str().map(|it| it.chars().filter(|it| !it.is_control()).take(200).collect());
         let rank = serde_json::from_value::<gateway::Rank>(answer["rank"].clone());
         self.part.rank = rank.ok().map(|rank| rank.to_string());
+        let warnings = answer["warnings"].as_array().into_iter().flatten().take(MOST_WARNINGS);
+        let known = warnings.filter_map(|it| serde_json::from_value::<gateway::Warning>(it.clone()).ok());
+        self.part.warnings = known.map(|it| it.to_string()).collect();
         self.connection = Some(connection).filter(|_| role != Role::Gateway);
         Ok(())
     }

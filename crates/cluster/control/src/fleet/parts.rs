@@ -32,6 +32,9 @@ pub struct Part {
     /// Whether its clients' packets go through AF_XDP, and why not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub path: Option<String>,
+    /// What a gateway's operator should mend.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -58,6 +61,7 @@ impl Parts {
                 is_unready,
                 rank: known.get(name.as_str()).and_then(|it| it.rank.clone()),
                 path: known.get(name.as_str()).and_then(|it| it.path.clone()),
+                warnings: known.get(name.as_str()).map(|it| it.warnings.clone()).unwrap_or_default(),
             }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();
@@ -108,7 +112,18 @@ impl Parts {
                 "etcd has the alarm {alarm}, so nothing can be started, moved or repaired: see its log"
             ),
         };
-        kinds.into_iter().filter_map(trouble).chain(self.alarms().into_iter().map(advice)).collect()
+        let mut warned = BTreeMap::<_, Vec<_>>::new();
+        for part in &self.0 {
+            part.warnings.iter().for_each(|warning| warned.entry(warning).or_default().push(&*part.name));
+        }
+        let warnings =
+            warned.into_iter().map(|(warning, names)| format!("at {}, {warning}", names.join(", ")));
+        kinds
+            .into_iter()
+            .filter_map(trouble)
+            .chain(self.alarms().into_iter().map(advice))
+            .chain(warnings)
+            .collect()
     }
 
     pub fn is_etcd_full(&self) -> bool {

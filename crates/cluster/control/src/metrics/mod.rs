@@ -5,6 +5,7 @@ mod scrape;
 
 use std::collections::BTreeMap;
 
+use gateway::Warning;
 use model::{Counters, ReplicaRole, ServiceName, Usage, Waits};
 pub use scrape::Scrape;
 use scrape::Value::{self, Counter, Gauge, Histogram, Seconds};
@@ -91,7 +92,12 @@ fn add_waits(scrape: &mut Scrape, all: &[(ServiceName, &Waits)]) {
     scrape.add("oldest_request_seconds", "The age of the oldest request with no answer.", oldest);
 }
 
-pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank: gateway::Rank) -> Scrape {
+pub fn of_gateway(
+    credentials: &Credentials,
+    counters: &gateway::Counters,
+    rank: gateway::Rank,
+    warnings: &[Warning],
+) -> Scrape {
     let mut scrape = Scrape::new(credentials, counters.rejected);
     let by = |label| move |(word, count): (&str, u64)| (vec![(label, word.to_owned())], Counter(count));
     let forwarded = [("in", counters.packets_in), ("out", counters.packets_out)];
@@ -111,6 +117,17 @@ pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank:
     scrape.add("gateway_drops", "Packets and messages dropped.", dropped.map(by("reason")));
     scrape.add_one("gateway_replays", "Packets sent again to a new primary.", Counter(counters.replayed));
     scrape.add_one("gateway_rank", "What routers are told. 0 is the best.", Gauge(rank.number().into()));
+    let has = |warning| flag(warnings.contains(&warning));
+    scrape.add_one(
+        "gateway_bfd_down",
+        "Whether some router has its BGP and not its BFD.",
+        has(Warning::BfdDown),
+    );
+    scrape.add_one(
+        "gateway_small_mtu",
+        "Whether only short packets reach some node.",
+        has(Warning::SmallMtu),
+    );
     scrape.add_one("gateway_new_terms", "Changes of primary seen.", Counter(counters.new_terms));
     scrape
 }

@@ -186,6 +186,7 @@ struct Health {
     counters: Counters,
     rank: gateway::Rank,
     path: String,
+    warnings: Vec<gateway::Warning>,
 }
 
 async fn serve_counters(listener: TcpListener, credentials: &Credentials, gateway: Handle) -> Infallible {
@@ -196,11 +197,12 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
     };
     let count = move || async move {
         let (is_ready, rank, path) = (gateway.is_ready(), gateway.rank(), gateway.path());
+        let warnings = gateway.warnings();
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
             Ok(Some(counters)) if is_ready => {
                 let counters = Counters { rejected: counters.rejected + https::rejected(), ..counters };
-                Ok(Health { counters, rank, path })
+                Ok(Health { counters, rank, path, warnings })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
@@ -210,7 +212,7 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
     let routes = Router::new().route("/health", get(move || async move { check().await.map(Json) })).route(
         "/metrics",
         get(move || async move {
-            count().await.map(|it| metrics::of_gateway(&credentials, &it.counters, it.rank))
+            count().await.map(|it| metrics::of_gateway(&credentials, &it.counters, it.rank, &it.warnings))
         }),
     );
     https::serve_openly(listener, routes.route("/leases/{id}", get(seek_lease)).merge(confirmations)).await

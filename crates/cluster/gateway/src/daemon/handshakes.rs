@@ -38,6 +38,7 @@ const STRAGGLERS: Duration = Duration::from_millis(500);
 /// After anything but a probe's answer, such as a handshake's first message.
 const ATTENTIVE_FOR: Duration = Duration::from_millis(100);
 const PROBES_IN_A_ROUND: usize = 4;
+const LOST_NODES_TRIED: usize = 64;
 /// Probes would else be most of what such a gateway adds to its queue.
 const ROUNDS_APART_IF_CHOKED: u64 = 4;
 /// After this many rounds with no answer, the gateway is cut off.
@@ -284,6 +285,12 @@ impl Handshakes {
                 let some = nodes.iter().choose_multiple(&mut rand::rng(), PROBES_IN_A_ROUND);
                 some.into_iter().for_each(|node| self.tunnel.probe(*node));
             }
+            // One that answers these, and no full probe, lies behind a path with a smaller MTU.
+            let lost =
+                nodes.iter().filter(|node| self.survey.as_ref().is_some_and(|(it, _)| it.has_lost(node)));
+            lost.clone().take(LOST_NODES_TRIED).for_each(|node| self.tunnel.probe(*node));
+            let is_cramped = lost.into_iter().any(|node| self.tunnel.loses_full_datagrams(now, *node));
+            self.common.standing.set_cramped(is_cramped);
         }
         let is_cut_off = self.silent_rounds.is_some_and(|rounds| rounds > SILENT_ROUNDS);
         self.common.reaches_nodes.store(self.has_met_nodes && !is_cut_off, Ordering::Relaxed);

@@ -9,7 +9,7 @@ use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{IPV4_HEADER_LEN, IpProtocol, Ipv4Packet, Ipv4Repr, UDP_HEADER_LEN, UdpPacket};
 use state::Moment;
 use wire::packet::Headers;
-use wire::tunnel::{MAX_DATAGRAM, Port};
+use wire::tunnel::{MAX_DATAGRAM, Port, Receiver};
 use xdp::{Party, Rings};
 
 use super::device::Queue;
@@ -93,9 +93,11 @@ impl Outlet {
     }
 
     /// Takes what [`Port::send`] does.
-    pub fn send_to_replica(&mut self, to: SocketAddr, datagrams: &[u8]) {
-        if let (Some(rings), SocketAddr::V4(from), SocketAddr::V4(to)) = (&mut self.rings, self.own, to)
+    pub fn send_to_replica(&mut self, receiver: Receiver, datagrams: &[u8]) {
+        if let (Some(rings), SocketAddr::V4(from), SocketAddr::V4(to)) =
+            (&mut self.rings, self.own, receiver.address)
             && datagrams.len() <= MAX_DATAGRAM
+            && self.port.fits(datagrams.len(), receiver.address)
             && !from.ip().is_unspecified()
         {
             self.identification = self.identification.wrapping_add(1);
@@ -105,7 +107,7 @@ impl Outlet {
             }
         }
         self.flush();
-        self.port.send(to, datagrams);
+        self.port.send(receiver, datagrams);
     }
 
     /// After this, nothing that it has been given can still leave, other than from Linux's own queues.

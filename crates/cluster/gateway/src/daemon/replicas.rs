@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use wire::traffic::Outbound;
+use wire::tunnel::Receiver;
 use wire::tunnel::ticket::{self, Holder, Master, MasterId, Session};
 use wire::{Identity, NodeId, Role, ServiceId};
 
@@ -139,11 +140,16 @@ impl Replicas {
         self.addresses.retain(|service, _| is_there(*service));
     }
 
-    pub fn flush(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
+    pub fn flush(&mut self, mut send: impl FnMut(Receiver, &[u8])) {
         for (key, to) in self.queued.drain(..) {
-            self.sessions.get_mut(&key).into_iter().for_each(|it| it.session.seal(|train| send(to, train)));
+            if let Some(it) = self.sessions.get_mut(&key) {
+                let to = it.session.receiver(to);
+                it.session.seal(|train| send(to, train));
+            }
         }
-        self.unknown.drain(..).for_each(|(master, to)| send(to, &ticket::unknown(master)));
+        self.unknown.drain(..).for_each(|(master, address)| {
+            send(Receiver { address, joins_halves: false }, &ticket::unknown(master))
+        });
     }
 }
 

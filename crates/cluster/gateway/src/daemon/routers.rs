@@ -1,6 +1,7 @@
 //! Answering routers' checks, on a thread that does nothing else.
 
 use std::convert::Infallible;
+use std::fmt;
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use routing::check::{Asked, Offer};
 use routing::{Rank, Reach};
+use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use super::Common;
@@ -30,7 +32,8 @@ impl Pulse {
     }
 
     fn is_within(&self, time: Duration) -> bool {
-        now() < Moment(self.0.load(Ordering::Relaxed)) + time
+        let last = self.0.load(Ordering::Relaxed);
+        last != 0 && now() < Moment(last) + time
     }
 }
 
@@ -45,11 +48,34 @@ pub(super) struct Standing {
     pub lacks_routes: AtomicBool,
     pub lacks_forwarding: AtomicBool,
     asked: Pulse,
+    /// When its own announcer last said that.
+    lacks_bfd: Pulse,
+    is_cramped: AtomicBool,
+}
+
+/// What an operator should mend, though the gateway goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Warning {
+    BfdDown,
+    SmallMtu,
+}
+
+impl fmt::Display for Warning {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            Self::BfdDown => "BFD is down, so a router would take 9 s to miss it: see the log of `announce`",
+            Self::SmallMtu => {
+                "only short packets reach some nodes: mend the path, or set `mtu` as `doctor` says"
+            }
+        })
+    }
 }
 
 impl Standing {
     pub fn new(threads: usize) -> Self {
-        let (reach, offer, is_leaving, lacks_routes, lacks_forwarding, asked) = Default::default();
+        let (reach, offer, is_leaving, lacks_routes, lacks_forwarding, asked, lacks_bfd, is_cramped) =
+            Default::default();
         Self {
             pulses: (0..threads).map(|_| Pulse::default()).collect(),
             reach,
@@ -58,6 +84,8 @@ impl Standing {
             lacks_routes,
             lacks_forwarding,
             asked,
+            lacks_bfd,
+            is_cramped,
         }
     }
 
@@ -71,6 +99,20 @@ impl Standing {
 
     pub fn set_offer(&self, offer: Offer) {
         *self.offer.lock().unwrap_or_else(PoisonError::into_inner) = Some(offer);
+    }
+
+    pub fn set_cramped(&self, is_cramped: bool) {
+        if !self.is_cramped.swap(is_cramped, Ordering::Relaxed) && is_cramped {
+            tracing::warn!("{}", Warning::SmallMtu);
+        }
+    }
+
+    pub fn warnings(&self) -> Vec<Warning> {
+        let lacks_bfd = self.lacks_bfd.is_within(FORGOTTEN_AFTER).then_some(Warning::BfdDown);
+        lacks_bfd
+            .into_iter()
+            .chain(self.is_cramped.load(Ordering::Relaxed).then_some(Warning::SmallMtu))
+            .collect()
     }
 
     pub fn has_routers(&self) -> bool {
@@ -97,6 +139,9 @@ pub(super) fn answer(socket: &UdpSocket, common: &Common) -> anyhow::Result<Infa
         match shortage::outlast(|| Asked::receive(socket)) {
             Ok(Some(asked)) if standing.pulses.iter().all(|pulse| pulse.is_within(STUCK)) => {
                 standing.asked.note(now());
+                if asked.says_bfd_is_down(socket) {
+                    standing.lacks_bfd.note(now());
+                }
                 let rank = common.rank();
                 if let Some(offer) = &*standing.offer.lock().unwrap_or_else(PoisonError::into_inner) {
                     asked.answer(socket, rank, offer);

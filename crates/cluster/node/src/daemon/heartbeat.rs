@@ -75,7 +75,8 @@ enum Finding {
 
 pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     let socket =
-        tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?;
+        tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?
+            .with_mtu(daemon.config.mtu);
     socket.time_arrivals()?;
     let (findings, found) = mpsc::channel();
     let heart = HeartbeatLoop {

@@ -1,7 +1,9 @@
 //! A BIRD of our own, which ends with this process.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::net::Ipv4Addr;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
@@ -9,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::thread::{CapabilitySet, configure_capability_in_ambient_set};
 use tempfile::TempDir;
 
 use crate::tools;
@@ -16,6 +19,7 @@ use crate::tools;
 /// One that takes longer is ended, since its BFD may go on vouching for routes that it should have withdrawn.
 const PATIENCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const SETTINGS_FILE: &str = "bird.conf";
 const SOCKET_FILE: &str = "bird.ctl";
 
@@ -28,6 +32,9 @@ pub(super) struct Bird {
     settings: String,
     next_look: Instant,
     sessions: Vec<String>,
+    /// The routers with which BGP is up, and those with which BFD is.
+    pub with_bgp: BTreeSet<Ipv4Addr>,
+    pub with_bfd: BTreeSet<Ipv4Addr>,
 }
 
 impl Bird {
@@ -37,8 +44,13 @@ impl Bird {
         fs::write(&file, settings)?;
         let mut command = tools::command("bird");
         command.arg("-f").arg("-c").arg(file).arg("-s").arg(&socket).stdin(Stdio::null());
-        // SAFETY: it makes one system call, and allocates nothing.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let prepare = || {
+            // That is only for the rule on BFD's ports, and BIRD faces the network.
+            configure_capability_in_ambient_set(CapabilitySet::NET_ADMIN, false)?;
+            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+        };
+        // SAFETY: it makes two system calls, and allocates nothing.
+        unsafe { command.pre_exec(prepare) };
         let mut process = Process(command.spawn().map_err(crate::tools::not_run("bird", "bird2"))?);
         let console = loop {
             process.check()?;
@@ -48,7 +60,8 @@ impl Bird {
             }
         };
         let (console, next_look, sessions) = (BufReader::new(console), Instant::now(), Vec::new());
-        let mut bird = Self { process, console, folder, settings: settings.to_owned(), next_look, sessions };
+        let (settings, (with_bgp, with_bfd)) = (settings.to_owned(), Default::default());
+        let mut bird = Self { process, console, folder, settings, next_look, sessions, with_bgp, with_bfd };
         bird.read_reply()?;
         bird.console.get_ref().set_read_timeout(Some(PATIENCE))?;
         Ok(bird)
@@ -64,18 +77,22 @@ impl Bird {
         self.order("configure").map(drop)
     }
 
-    /// Fails if it has ended or hangs, and logs what has become of its sessions.
-    pub fn check(&mut self) -> Result<()> {
+    /// Fails if it has ended or hangs, and logs what has become of its sessions. Says whether `with_bfd` has changed.
+    pub fn check(&mut self) -> Result<bool> {
         self.process.check()?;
         if Instant::now() < self.next_look {
-            return Ok(());
+            return Ok(false);
         }
-        self.next_look = Instant::now() + Duration::from_secs(1);
+        self.next_look = Instant::now() + LOOK_EVERY;
+        let states = Vec::from_iter(self.order("show protocols")?.iter().filter_map(|line| session_in(line)));
+        self.with_bgp = states.iter().filter(|(_, state)| state == "up").map(|(peer, _)| *peer).collect();
         let sessions =
-            Vec::from_iter(self.order("show protocols")?.iter().filter_map(|line| session_in(line)));
+            Vec::from_iter(states.iter().map(|(peer, state)| format!("the session with {peer} is {state}")));
         sessions.iter().filter(|it| !self.sessions.contains(it)).for_each(|news| tracing::info!("{news}"));
         self.sessions = sessions;
-        Ok(())
+        let with_bfd =
+            self.order("show bfd sessions")?.iter().filter_map(|line| peer_with_bfd(line)).collect();
+        Ok(std::mem::replace(&mut self.with_bfd, with_bfd) != self.with_bfd)
     }
 
     fn order(&mut self, order: &str) -> Result<Vec<String>> {
@@ -99,14 +116,21 @@ impl Bird {
 }
 
 /// A line has a name, a protocol, a table, a state, a time, the state of BGP, and perhaps the last error.
-fn session_in(line: &str) -> Option<String> {
+fn session_in(line: &str) -> Option<(Ipv4Addr, String)> {
     let words = Vec::from_iter(line.split_once("peer_")?.1.split_whitespace());
     let state = match (*words.get(5)?, &words[6..]) {
         ("Established", _) => "up".to_owned(),
         (_, []) => "down".to_owned(),
         (_, cause) => format!("down: {}", cause.join(" ")),
     };
-    Some(format!("the session with {} is {state}", words[0].replace('_', ".")))
+    Some((words[0].replace('_', ".").parse().ok()?, state))
+}
+
+/// A line has an address, an interface and a state, and then times.
+fn peer_with_bfd(line: &str) -> Option<Ipv4Addr> {
+    let mut words = line.split_whitespace();
+    let peer = words.next()?.parse().ok()?;
+    (words.nth(1)? == "Up").then_some(peer)
 }
 
 impl Process {

@@ -1,5 +1,6 @@
 //! What an operator says about the routers, and the settings for BIRD that follow.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::num::NonZeroU32;
 use std::str::FromStr;
@@ -66,7 +67,13 @@ impl Settings {
     }
 
     /// With no rank, the sessions are kept up and nothing is announced. BIRD takes no routes, and changes none here.
-    pub fn for_bird(&self, networks: &[Ipv4Net], rank: Option<Rank>) -> String {
+    /// A router that is not among those `with_bfd` is told of a rank that is one step worse.
+    pub fn for_bird(
+        &self,
+        networks: &[Ipv4Net],
+        rank: Option<Rank>,
+        with_bfd: &BTreeSet<Ipv4Addr>,
+    ) -> String {
         let Self { gateway, system, .. } = self;
         let (own, interval) = (gateway.ip(), self.interval.as_millis());
         let route = |it: &Ipv4Net| {
@@ -87,8 +94,9 @@ impl Settings {
                 true => format!("bgp_local_pref = {}; ", USUAL_PREFERENCE - steps),
                 false => format!("bgp_path.prepend({system}); ").repeat(steps as usize),
             };
+            let steps = |rank: Rank| rank.number() + u32::from(!with_bfd.contains(address));
             let filter =
-                |rank: Rank| format!("filter {{ {}bgp_med = igp_metric; accept; }}", lowering(rank.number()));
+                |rank: Rank| format!("filter {{ {}bgp_med = igp_metric; accept; }}", lowering(steps(rank)));
             let export = rank.map_or("none".to_owned(), filter);
             let name = address.to_string().replace('.', "_");
             text += &format!(

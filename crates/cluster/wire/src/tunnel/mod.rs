@@ -19,8 +19,10 @@
 
 mod admission;
 mod full_probe;
+mod halves;
 mod handshake;
 mod port;
+mod sending;
 mod socket;
 pub mod ticket;
 mod window;
@@ -37,13 +39,16 @@ use self::admission::{Admission, Cookie, Verdict};
 use self::full_probe::FullProbe;
 use self::handshake::{Handshaker, Introduced, SessionId};
 pub use self::port::Port;
+pub use self::sending::Receiver;
 pub use self::socket::Socket;
 use self::ticket::Master;
 use self::window::ReplayWindow;
 use crate::{Credentials, CredentialsError, Identity, Protocol, Revoked, Role, Topic};
 
-/// Fits an MTU of 1500 under IPv4 or IPv6.
+/// Fits an MTU of 1500 under IPv4 or IPv6. Under a smaller one, it travels as halves.
 pub const MAX_DATAGRAM: usize = 1452;
+/// What any network of a cluster must carry.
+pub const LEAST_MTU: u16 = 1280;
 pub const MAX_MESSAGE: usize = MAX_BATCH - size_of::<u16>();
 const MAX_BATCH: usize = MAX_DATAGRAM - DATA_HEADER - TAG;
 const DATA_HEADER: usize = 1 + 2 * size_of::<u64>();
@@ -74,6 +79,9 @@ const REKEY_AFTER: u64 = 1 << 28;
 pub const KEY_LIFETIME: Duration = Duration::from_secs(30 * 60);
 /// How often those are looked for, along with peers that are no longer written to.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
+/// So many answers to short probes, the last so recent, show that only long datagrams are lost.
+const SHORT_ANSWERS: u8 = 3;
+const SHORT_ANSWERS_COUNT_FOR: Duration = Duration::from_secs(3);
 
 /// Who sent a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +103,8 @@ struct Session {
     heard: bool,
     /// How many full probes have had no answer.
     full_probes: u8,
+    /// How many short ones have been answered since the last full one was, and when the last was.
+    short_answers: (u8, Instant),
     made: Instant,
     /// Between a node and a gateway, until it is handed out.
     master: Option<Master>,
@@ -136,6 +146,7 @@ impl Session {
             confirmed: false,
             heard: false,
             full_probes: 0,
+            short_answers: (0, now),
             made: now,
             master,
         })
@@ -266,6 +277,21 @@ impl Tunnel {
         self.sessions_with(to).any(|session| session.heard)
     }
 
+    /// Whether the peer has lately answered several short probes, and no full one since.
+    pub fn loses_full_datagrams(&self, now: Instant, to: SocketAddr) -> bool {
+        self.sessions_with(to).last().is_some_and(
+            |Session { short_answers: (count, last), full_probes, .. }| {
+                *full_probes > 0 && *count >= SHORT_ANSWERS && now < *last + SHORT_ANSWERS_COUNT_FOR
+            },
+        )
+    }
+
+    pub fn receiver(&self, address: SocketAddr) -> Receiver {
+        let joins_halves =
+            self.sessions_with(address).last().is_some_and(|it| it.protocol.version >= halves::SINCE);
+        Receiver { address, joins_halves }
+    }
+
     fn sessions_with(&self, to: SocketAddr) -> impl Iterator<Item = &Session> {
         self.peers.get(&to).into_iter().flat_map(|peer| &peer.sessions).map(|id| &self.sessions[id])
     }
@@ -364,9 +390,10 @@ impl Tunnel {
                 self.datagrams.push_back((sender.address, session.seal(&answer)));
             }
             Some(FullProbe { number, .. }) if session.full_probes > 0 => {
-                session.full_probes -= 1;
+                (session.full_probes, session.short_answers.0) = (session.full_probes - 1, 0);
                 self.full_answers.push_back((sender.address, number));
             }
+            None if length == 0 => session.short_answers = (session.short_answers.0.saturating_add(1), now),
             _ => {}
         }
         self.masters.extend(session.master.take());

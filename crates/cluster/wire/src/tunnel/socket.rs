@@ -13,8 +13,9 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, 
 use nix::sys::time::TimeSpec;
 use rustix::net::sockopt;
 
+use super::halves::{Joiner, is_half};
 use super::ticket::Master;
-use super::{MAX_DATAGRAM, Sender, Tunnel};
+use super::{MAX_DATAGRAM, Sender, Tunnel, sending};
 use crate::{Credentials, Role};
 
 /// Room for the burst that one commit releases, or that arrives during one pause.
@@ -23,6 +24,8 @@ const SOCKET_BUFFER: usize = 8 << 20;
 pub struct Socket {
     socket: UdpSocket,
     tunnel: Tunnel,
+    mtu: Option<u16>,
+    joiner: Joiner,
 }
 
 impl Socket {
@@ -38,7 +41,13 @@ impl Socket {
         socket.set_nonblocking(true)?;
         enlarge_buffers(&socket)?;
         let socket = UdpSocket::from_std(socket);
-        Ok(Self { socket, tunnel: Tunnel::new(credentials, roles).map_err(io::Error::other)? })
+        let tunnel = Tunnel::new(credentials, roles).map_err(io::Error::other)?;
+        Ok(Self { socket, tunnel, mtu: None, joiner: Joiner::default() })
+    }
+
+    /// That of the machines' network, if it is less than their routes say.
+    pub fn with_mtu(self, mtu: Option<u16>) -> Self {
+        Self { mtu, ..self }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -79,6 +88,11 @@ impl Socket {
         self.tunnel.poll_full_answer()
     }
 
+    /// See [`Tunnel::loses_full_datagrams`].
+    pub fn loses_full_datagrams(&self, now: Instant, to: SocketAddr) -> bool {
+        self.tunnel.loses_full_datagrams(now, to)
+    }
+
     /// See [`Tunnel::take_heard`].
     pub fn take_heard(&mut self) -> bool {
         self.tunnel.take_heard()
@@ -102,8 +116,7 @@ impl Socket {
     /// Sends what is queued. Call it after receiving too: handshakes need answers.
     pub fn flush(&mut self) {
         while let Some((to, datagram)) = self.tunnel.poll_transmit() {
-            // A full buffer or a missing route is packet loss, which every user of the tunnel expects.
-            let _ = self.socket.send_to(&datagram, to);
+            sending::send(self.socket.as_fd(), self.mtu, self.tunnel.receiver(to), &datagram);
         }
     }
 
@@ -111,8 +124,22 @@ impl Socket {
     pub fn receive(&mut self, now: Instant, deliver: impl FnMut(&Sender, &[u8])) -> bool {
         let mut datagram = [0; MAX_DATAGRAM + 1];
         let Ok((length, from)) = self.socket.recv_from(&mut datagram) else { return false };
-        self.tunnel.handle(now, from, &datagram[..length], deliver);
+        self.handle(now, from, &datagram[..length], deliver);
         true
+    }
+
+    fn handle(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        deliver: impl FnMut(&Sender, &[u8]),
+    ) {
+        if !is_half(datagram) {
+            self.tunnel.handle(now, from, datagram, deliver);
+        } else if let Some(whole) = self.joiner.join(from, datagram) {
+            self.tunnel.handle(now, from, &whole, deliver);
+        }
     }
 
     /// Has Linux note when each datagram arrives, for [`receive_timed`](Self::receive_timed).
@@ -140,8 +167,7 @@ impl Socket {
         });
         let length = read.bytes;
         if let Some(from) = read.address.as_ref().and_then(internet_address) {
-            self.tunnel
-                .handle(now, from, &datagram[..length], |sender, message| deliver(sender, message, waited));
+            self.handle(now, from, &datagram[..length], |sender, message| deliver(sender, message, waited));
         }
         true
     }

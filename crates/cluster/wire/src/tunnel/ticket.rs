@@ -15,15 +15,15 @@
 //! **A ticket must become a [`Session`] only once at each end,** since a second would use the same nonces.
 
 use std::fmt;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
-use super::port::LONGEST_TRAIN;
+use super::sending::LONGEST_TRAIN;
 use super::window::ReplayWindow;
-use super::{MAX_DATAGRAM, Sender, TAG, UNKNOWN, unpack};
+use super::{MAX_DATAGRAM, Receiver, Sender, TAG, UNKNOWN, halves, unpack};
 use crate::protocol::Translation;
 use crate::{Protocol, Role, ServiceId, Topic};
 
@@ -114,6 +114,7 @@ pub struct Session {
     sealing: LessSafeKey,
     opening: LessSafeKey,
     sent: u32,
+    joins_halves: bool,
     window: ReplayWindow,
     /// With the topics of what is sent and of what is received.
     translation: Option<(Translation, Topic, Topic)>,
@@ -136,10 +137,16 @@ impl Session {
             sealing: key(own),
             opening: key(other),
             sent: 0,
+            joins_halves: ticket.version >= halves::SINCE,
             window: ReplayWindow::default(),
             translation: translation.map(|translation| (translation, topics.0, topics.1)),
             queued: Vec::new(),
         }
+    }
+
+    /// Its other end, which is at that address.
+    pub fn receiver(&self, address: SocketAddr) -> Receiver {
+        Receiver { address, joins_halves: self.joins_halves }
     }
 
     pub fn has_queued(&self) -> bool {

@@ -37,6 +37,7 @@ impl Lab {
             etcd: self.listeners(Target::Etcd)?,
             control: self.listeners(Target::Control)?,
             service_network: DEFAULT_SERVICE_NETWORK,
+            mtu: self.layout().mtu,
         })?;
         if self.layout().instrumented {
             self.build_clock_library()?;

@@ -49,6 +49,9 @@ enum Command {
         /// Cap the link of each node and gateway
         #[arg(long, value_name = "N")]
         link_mbit: Option<u32>,
+        /// As `init --mtu`
+        #[arg(long, value_name = "BYTES")]
+        mtu: Option<u16>,
         /// The memory that each node offers [default: most of this machine's]
         #[arg(long, value_name = "SIZE", value_parser = parse_node_memory)]
         node_memory: Option<u64>,
@@ -101,6 +104,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
             bgp,
             no_blocks,
             link_mbit,
+            mtu,
             node_memory,
             plain_disks,
         } => {
@@ -112,6 +116,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
                 bgp,
                 blocks: !no_blocks,
                 link_mbit,
+                mtu,
                 node_memory,
                 volatile_disks: !plain_disks,
                 ..Layout::default()

@@ -36,6 +36,9 @@ pub struct Layout {
     pub blocks: bool,
     /// Caps the link of each node and gateway, in each direction.
     pub link_mbit: Option<u32>,
+    /// As `init --mtu`. The links stay as they are.
+    #[serde(default)]
+    pub mtu: Option<u16>,
     /// The memory that each node offers, in bytes. By default each offers the whole machine's.
     pub node_memory: Option<u64>,
     /// Whether `kill` drops what a node wrote but had not synced.
@@ -75,6 +78,7 @@ impl Default for Layout {
             bgp: false,
             blocks: false,
             link_mbit: None,
+            mtu: None,
             node_memory: None,
             volatile_disks: true,
             node_flags: Vec::new(),
@@ -93,6 +97,8 @@ impl Layout {
         ensure!((3..=MAX_NODES).contains(&self.nodes), "give --nodes from 3 to {MAX_NODES}");
         ensure!((1..=self.nodes).contains(&self.racks), "give --racks from 1 to the number of nodes");
         ensure!((1..=MAX_GATEWAYS).contains(&self.gateways), "give --gateways from 1 to {MAX_GATEWAYS}");
+        let least = wire::tunnel::LEAST_MTU;
+        ensure!(self.mtu.is_none_or(|it| it >= least), "give an --mtu of at least {least}");
         ensure!(self.link_mbit != Some(0), "give a --link-mbit of at least 1");
         Ok(())
     }

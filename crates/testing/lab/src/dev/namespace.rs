@@ -84,7 +84,7 @@ impl Namespace {
         })
     }
 
-    pub(crate) fn run(&self, tool: Tool, script: &str) -> Result<()> {
+    pub fn run(&self, tool: Tool, script: &str) -> Result<()> {
         self.within(|| tool.run(script))
     }
 }

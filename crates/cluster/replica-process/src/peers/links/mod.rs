@@ -453,10 +453,9 @@ impl Links {
         open: impl FnOnce(&Credentials, quic::Introduction) -> Result<quic::Link, quic::Error>,
     ) -> Result<[Arrived; 2]> {
         let peer = self.peers.get_mut(&node).expect("it was just found");
-        let quic = open(
-            &self.own.credentials,
-            handshake.introduce(SocketAddr::new(peer.address.ip(), greeting.port))?,
-        )?;
+        let mut introduction = handshake.introduce(SocketAddr::new(peer.address.ip(), greeting.port))?;
+        introduction.mtu = introduction.mtu.min(self.sockets.mtu.unwrap_or(u16::MAX));
+        let quic = open(&self.own.credentials, introduction)?;
         peer.note_greeted(
             now,
             Link::new(now, quic, handshake.side, greeting.incarnation, self.own.uplink),

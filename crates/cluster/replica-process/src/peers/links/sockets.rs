@@ -30,6 +30,7 @@ pub(crate) struct Sockets {
     sockets: [Socket; 2],
     pub(super) token: Token,
     readable: [bool; 2],
+    pub(super) mtu: Option<u16>,
 }
 
 impl Sockets {
@@ -40,7 +41,7 @@ impl Sockets {
         for (number, socket) in sockets.iter_mut().enumerate() {
             socket.register(registry, Token(token.0 + number))?;
         }
-        Ok(Self { sockets, token, readable: [false; 2] })
+        Ok(Self { sockets, token, readable: [false; 2], mtu: config.mtu })
     }
 
     pub(super) fn port(&self, side: Side) -> io::Result<u16> {
