@@ -189,6 +189,10 @@ impl Disk {
         }
     }
 
+    pub fn flush_time(&self) -> Duration {
+        self.store.flush_time()
+    }
+
     /// See [`budget::Path::slow_flush`].
     pub fn slow_flush(&self) -> Duration {
         flush_to_tell(self.store.flush_time(), self.store.least_flush())

@@ -23,6 +23,12 @@ impl World {
     /// It goes with the next request to the supervisor, which comes before any cut.
     #[inline]
     pub fn tell_progress(&mut self) {
+        if self.kernel.has_progress() {
+            self.pass_on_progress();
+        }
+    }
+
+    fn pass_on_progress(&mut self) {
         let Readers { of_unanswered, last } = &mut self.readers;
         for (number, progress) in self.kernel.take_progress() {
             link::tell(&Message::Progress(number, progress, self.host.clock.now()));

@@ -217,8 +217,12 @@ impl Stream<'_> {
 }
 
 impl Stack {
-    /// What has become of timed requests. It has no times, so take it after each call and packet.
     #[inline]
+    pub fn has_progress(&self) -> bool {
+        !self.timing.news.is_empty()
+    }
+
+    /// What has become of timed requests. It has no times, so take it after each call and packet.
     pub fn take_progress(&mut self) -> std::vec::Drain<'_, (RequestNumber, Progress)> {
         self.timing.news.drain(..)
     }

@@ -83,12 +83,13 @@ impl Conditions {
         causes[Cause::Program] = stages[Stage::Unread] + stages[Stage::Program];
         causes[Cause::Link] = stages[Stage::Arriving];
 
+        let on_link = stages[Stage::Commit].min(path.round_trip + path.repair);
         // An epoch waits for the flush that is under way, and then for its own.
-        causes[Cause::Disk] = stages[Stage::Commit].min(2 * path.slow_flush);
-        let rest = stages[Stage::Commit] - causes[Cause::Disk];
-        let on_link = if path.bottleneck == Bottleneck::Link { rest } else { path.round_trip + path.repair };
-        causes[Cause::Link] += rest.min(on_link);
-        causes[Cause::Backups] = rest.saturating_sub(on_link);
+        causes[Cause::Disk] = (stages[Stage::Commit] - on_link).min(2 * path.slow_flush);
+        causes[Cause::Link] += on_link;
+        let rest = if path.bottleneck == Bottleneck::Link { Cause::Link } else { Cause::Backups };
+        let unexplained = stages[Stage::Commit] - on_link - causes[Cause::Disk];
+        causes[rest] += unexplained;
 
         let (overrun, known) = (rounds - causes[Cause::Rounds], causes.values().sum::<Duration>());
         if !overrun.is_zero() {

@@ -12,7 +12,7 @@ mod tests;
 use std::time::Duration;
 
 use budget::Path;
-use model::{ByCause, ByStage, Cause, Counters, Waiting};
+use model::{ByCause, ByStage, Cause, Counters, Durability, Waiting};
 use state::{Journey, Moment, RequestNumber};
 
 use self::causes::Conditions;
@@ -171,11 +171,22 @@ impl<S: Sandbox> Primary<S> {
             && (*is_watching || !requests.under_way.is_empty() || !requests.ended.is_empty())
     }
 
-    /// `contention` is since the last call.
-    pub fn end_window(&mut self, now: Moment, contention: Contention, counters: &mut Counters) -> &Felt {
+    /// `contention` is since the last call, and `flush` is what this machine's disk has lately taken for one.
+    pub fn end_window(
+        &mut self,
+        now: Moment,
+        contention: Contention,
+        flush: Duration,
+        counters: &mut Counters,
+    ) -> &Felt {
         self.hear_progress(now);
         let counted = counters.waits.get_or_insert_default();
-        self.waits.end_window(now, contention, self.budget.path, counted);
+        // Peers tell only of slow flushes. Short of that, their disks are taken to be like ours.
+        let mut path = self.budget.path;
+        if self.ledger.spec.durability == Durability::Disk {
+            path.slow_flush = path.slow_flush.max(flush);
+        }
+        self.waits.end_window(now, contention, path, counted);
         self.sandbox.take_awaited().into_iter().for_each(|it| self.waits.history.add_look(now, it));
         if let Some(look) = self.waits.requests.draw_awaiting_program(now) {
             self.sandbox.tell(Order::Look(look));

@@ -146,8 +146,12 @@ impl Kernel {
         self.net.stack.take_last_read()
     }
 
-    /// See [`tcp::Stack::take_progress`].
     #[inline]
+    pub fn has_progress(&self) -> bool {
+        self.net.stack.has_progress()
+    }
+
+    /// See [`tcp::Stack::take_progress`].
     pub fn take_progress(&mut self) -> impl Iterator<Item = (state::RequestNumber, state::Progress)> {
         self.net.stack.take_progress()
     }
