@@ -111,6 +111,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
 - [When a gateway is healthy](gateway-health.md). While it seeks a primary it probes a few nodes, and is unhealthy if none answers.
 - [Routes that follow the gateways](routing.md). Gateways state a rank and never withdraw while they forward; routers take the best, by BGP or without.
+- [Small MTUs, and BFD's ports](small-mtu.md). A datagram that doesn't fit travels as two halves. A rule makes BFD's port lawful, and a gateway without BFD ranks lower.
 - [AF_XDP on the clients' side](af-xdp.md). A shortcut for known clients, used only where Linux would do no more than forward.
 - [How long packets gather in a gateway](gathering.md). For an eighth of the service's own time to answer. Sharing messages gains little.
 - [Blocks of addresses, and further networks](blocks.md). A hash orders the gateways for each block, and a further address is routed by its record.
@@ -135,6 +136,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 ## Operating, and security
 
+- [Timing what clients feel](what-clients-feel.md). The primary times a sample of requests by stage, and divides each wait among its causes.
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
 - [Health](health.md). The kernel checks the program from inside, with no epoch, and its sockets show a hang with no setting.
 - [Rollouts](rollouts.md). The command does the watching, and undoes only what no client can miss.
