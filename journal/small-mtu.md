@@ -26,3 +26,6 @@ BIRD takes BFD's source port from Linux's range, of which 58% is below the 49152
 | **Rewrite the port with an nftables rule** (built) | Nothing answers to that port, so it needs no state. `announce` needs `CAP_NET_ADMIN`, which BIRD doesn't inherit. AF_XDP would have left the nodes' packets to Linux for any output chain, so it knows this table by name. |
 
 Whatever the cause, a router with BGP and no BFD is told of a rank one step worse, at once. That ties with a gateway that is held down, and beats one that misses services.
+
+**BGP's back-off.** With lawful ports, a trial that restarted both gateways until one drew a low port went on for six rounds, and then found no route. BIRD doubles its wait after each lost session, and we allowed 8 s:
+the route came back after 1.1, 2.1, 2.1, 5.1, 5.1 and 7.1 s, also before this change. The limit is now 3 s. The price is that a gateway on a flapping link returns more often.

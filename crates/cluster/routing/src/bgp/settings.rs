@@ -103,7 +103,7 @@ impl Settings {
                 "protocol bgp peer_{name} {{\n    \
                      local as {system};\n    neighbor {address} as {theirs};\n    direct;\n{password}    \
                      bfd on;\n    hold time 9;\n    graceful restart off;\n    \
-                     connect delay time 1;\n    connect retry time 2;\n    error wait time 1, 8;\n    \
+                     connect delay time 1;\n    connect retry time 2;\n    error wait time 1, 3;\n    \
                      ipv4 {{ import none; export {export}; next hop self; }};\n\
                  }}\n"
             );
