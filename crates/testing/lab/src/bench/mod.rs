@@ -23,6 +23,7 @@ mod stock;
 mod stream;
 mod subject;
 mod targets;
+mod uneven;
 
 use anyhow::Result;
 use plotters::style::RGBColor;
@@ -45,6 +46,7 @@ enum Benchmark {
     /// The same tests, for one service of 1 GB
     #[command(mut_arg("services", |it| it.default_value("1")), mut_arg("heap", |it| it.default_value("1G")))]
     Alone(machine::Arguments),
+    Uneven(uneven::Arguments),
     Stock(stock::Arguments),
     Stream(stream::Arguments),
     Targets(targets::Arguments),
@@ -63,6 +65,7 @@ enum Benchmark {
 pub fn command(arguments: Arguments) -> Result<()> {
     match arguments.benchmark {
         Benchmark::Machine(arguments) | Benchmark::Alone(arguments) => machine::run(&arguments),
+        Benchmark::Uneven(arguments) => uneven::run(&arguments),
         Benchmark::Stock(arguments) => stock::run(&arguments),
         Benchmark::Stream(arguments) => stream::run(&arguments),
         Benchmark::Targets(arguments) => targets::run(&arguments),

@@ -48,7 +48,7 @@ pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
 pub use system_files::shared_store;
 pub use temporary::{TemporaryFolder, TemporaryLab};
-pub use unevenness::Severity;
+pub use unevenness::{SLOWNESS_PERIOD, Severity};
 
 pub(crate) use self::cgroup::Cgroup;
 use self::cgroup::allow_missing;

@@ -54,11 +54,14 @@ impl Switch {
             Tool::Ip,
             &format!("link set lo up\naddress add {address}/{length} dev eth0\nlink set eth0 up\n{known}"),
         )?;
-        if let Some(mbit) = link_mbit {
-            self.0.run(Tool::Tc, &rate_limit(&machine.to_string(), mbit))?;
-            namespace.run(Tool::Tc, &rate_limit("eth0", mbit))?;
-        }
+        link_mbit.into_iter().try_for_each(|mbit| self.cap(machine, &namespace, mbit))?;
         Ok(namespace)
+    }
+
+    /// Both ways.
+    pub fn cap(&self, machine: Machine, network: &Namespace, mbit: u32) -> Result<()> {
+        self.0.run(Tool::Tc, &rate_limit(&machine.to_string(), mbit))?;
+        network.run(Tool::Tc, &rate_limit("eth0", mbit)).map(drop)
     }
 
     /// Pulls the cables of those of `machines` that have one.
@@ -144,5 +147,5 @@ fn port_set(machines: &BTreeSet<Machine>) -> String {
 fn rate_limit(device: &str, mbit: u32) -> String {
     // The bucket holds two milliseconds of traffic, and at least one offloaded segment.
     let burst = (u64::from(mbit) * 250).max(96 * 1024);
-    format!("qdisc add dev {device} root tbf rate {mbit}mbit burst {burst} latency 20ms")
+    format!("qdisc replace dev {device} root tbf rate {mbit}mbit burst {burst} latency 20ms")
 }

@@ -15,7 +15,7 @@ use super::cgroup::{Cgroup, allow_missing};
 use super::{Lab, Lag, Machine, settings_file};
 
 /// A slow machine stands still for a part of each such span, as when its host runs others.
-const PERIOD: Duration = Duration::from_millis(20);
+pub const SLOWNESS_PERIOD: Duration = Duration::from_millis(20);
 const START_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -87,7 +87,7 @@ impl Lab {
         let announce = || fs::write(self.folder(machine).join(how.name()), "");
         if how == Unevenness::Slow {
             announce()?;
-            return self.withhold_cpu(machine, PERIOD * severity.share.into() / 100);
+            return self.withhold_cpu(machine, SLOWNESS_PERIOD * severity.share.into() / 100);
         }
         let everyone = self.layout().machines().into_iter().chain([Machine::Clients]);
         let lag =
@@ -99,19 +99,30 @@ impl Lab {
         }
     }
 
+    /// Until the machine restarts. Its daemon is not told.
+    pub fn cap_link(&self, machine: Machine, mbit: u32) -> Result<()> {
+        self.switch()?.cap(machine, &self.network(machine)?, mbit)
+    }
+
+    pub fn stand_still(&self, machine: Machine, span: Duration) -> Result<()> {
+        let group = self.cgroup.child(machine);
+        group.set_frozen(true)?;
+        thread::sleep(span);
+        group.set_frozen(false)
+    }
+
     fn withhold_cpu(&self, machine: Machine, span: Duration) -> Result<()> {
         // A host doesn't wait for its guest's cores. Without the right to this, the share is only less exact.
         _ = rustix::process::setpriority_process(None, -20);
         let (group, lock) = (self.cgroup.child(machine), File::open(settings_file(&self.home))?);
         loop {
             // All slow machines keep one beat, so that there are moments at which none holds the lock.
-            let into_period = clock_gettime(ClockId::Monotonic).tv_nsec as u64 % PERIOD.as_nanos() as u64;
-            thread::sleep(PERIOD - Duration::from_nanos(into_period));
+            let into_period =
+                clock_gettime(ClockId::Monotonic).tv_nsec as u64 % SLOWNESS_PERIOD.as_nanos() as u64;
+            thread::sleep(SLOWNESS_PERIOD - Duration::from_nanos(into_period));
             lock.lock_shared()?;
             if !group.is_told_to_freeze() {
-                group.set_frozen(true)?;
-                thread::sleep(span);
-                group.set_frozen(false)?;
+                self.stand_still(machine, span)?;
             }
             lock.unlock()?;
         }

@@ -30,6 +30,11 @@ impl Disk {
         Ok(Self { folder: folder.into() })
     }
 
+    pub fn set_least_flush(&self, least: Duration) -> Result<()> {
+        let file = File::options().write(true).open(self.folder.join("flushes"))?;
+        Ok(file.write_all_at(&(least.as_nanos() as u64).to_ne_bytes(), size_of::<u64>() as u64)?)
+    }
+
     /// Counts and slows the flushes of a command, and of all that it starts.
     pub fn watch(&self, command: &mut Command) {
         command

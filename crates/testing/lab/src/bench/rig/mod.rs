@@ -25,7 +25,7 @@ use self::disk::Disk;
 pub use self::usage::Usage;
 pub use self::writes::Writes;
 use super::program::{CommandLine, succeed};
-use crate::dev::{Cgroup, Lab, Namespace, Tool, Undertaker, cgroup_of};
+use crate::dev::{Cgroup, Lab, Machine, Namespace, Tool, Undertaker, cgroup_of};
 
 /// Enough to copy a large heap on a slow machine.
 pub const PATIENCE: Duration = Duration::from_secs(300);
@@ -133,20 +133,52 @@ pub struct Rig {
     folder: TempDir,
 }
 
+/// A node with cores of its own, whose disk can be slowed alone.
+pub struct Apart {
+    pub machine: Machine,
+    pub cores: Cores,
+    pub disk: Disk,
+}
+
 impl Drop for Rig {
     fn drop(&mut self) {
         // Only a protected one has a cluster.
-        Lab::open(&self.home).iter().for_each(Lab::print_first_alarm);
+        self.lab().iter().for_each(Lab::print_first_alarm);
     }
 }
 
 impl Rig {
     /// `nodes` counts only for a protected one.
     pub fn up(setup: Setup, options: &Options, nodes: u16) -> Result<Self> {
+        Self::up_on(setup, options, nodes, options.divide_cores()?)
+    }
+
+    /// A protected one, whose nodes divide the measured cores between them. All else runs on the clients'.
+    pub fn up_apart(options: &Options, nodes: u16) -> Result<(Self, Vec<Apart>)> {
+        let (cores, client_cores) = options.divide_cores()?;
+        let each = cores.0.len() / usize::from(nodes);
+        ensure!(each > 0, "{nodes} nodes need a core each, and the clients another");
+        let rig = Self::up_on(Setup::Protected, options, nodes, (client_cores.clone(), client_cores))?;
+        let set_apart = |(machine, cores): (Machine, &[usize])| {
+            let folder = rig.scratch().join(machine.to_string());
+            fs::create_dir(&folder)?;
+            let (cores, disk) = (Cores(cores.into()), Disk::new(&folder, options.flush_time)?);
+            rig.restart_on(&machine.to_string(), &cores, &disk).map(|()| Apart { machine, cores, disk })
+        };
+        let apart = (1..=nodes).map(Machine::Node).zip(cores.0.chunks(each)).map(set_apart);
+        let apart = apart.collect::<Result<_>>()?;
+        Ok((rig, apart))
+    }
+
+    fn up_on(
+        setup: Setup,
+        options: &Options,
+        nodes: u16,
+        (cores, client_cores): (Cores, Cores),
+    ) -> Result<Self> {
         let understudy = options.understudy.as_ref().map(std::path::absolute).transpose()?;
         let understudy = understudy.map_or_else(|| crate::executable("understudy"), Ok)?;
         ensure!(understudy.exists(), "there is no {}", understudy.display());
-        let (cores, client_cores) = options.divide_cores()?;
         let folder = tempfile::Builder::new().prefix("understudy-").tempdir()?;
         let home = Home::new(folder.path().canonicalize()?.join("home"))?;
         let mut rig = Self {
@@ -177,10 +209,19 @@ impl Rig {
         else {
             return Ok(None);
         };
-        let (spare, mut command) = (Cores(self.client_cores.0.split_off(rest)), self.command());
-        self.disk.watch(&mut command);
-        spare.within(|| succeed(command.args(["dev", "fault", "restart", node])))?;
-        Ok(Some(spare))
+        let spare = Cores(self.client_cores.0.split_off(rest));
+        self.restart_on(node, &spare, &self.disk).map(|()| Some(spare))
+    }
+
+    fn restart_on(&self, node: &str, cores: &Cores, disk: &Disk) -> Result<()> {
+        let mut command = self.command();
+        disk.watch(&mut command);
+        cores.within(|| succeed(command.args(["dev", "fault", "restart", node]))).map(drop)
+    }
+
+    /// For faults that not every version has a command for.
+    pub fn lab(&self) -> Result<Lab> {
+        Lab::open(&self.home)
     }
 
     fn clusters_clients(&self) -> Result<Namespace> {
