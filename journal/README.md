@@ -144,6 +144,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A warm sandbox on each backup](warm-sandbox.md). Make and map the host processes beforehand, and check each mapping at the promotion.
 - [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
+- [Moving by what clients feel](moving-by-waits.md). The trials go: a primary hands over to a backup that has room, and welcomes it.
 - [Where a failover's time goes on a full machine](stall-timelines.md). Give the busiest connection more turns, and keep pulses on.
 - [What is left of a failover's stall](stalls-at-peak.md). Neither an earlier opening of the backups' link nor giving the backlog oldest first was kept.
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.

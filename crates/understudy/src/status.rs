@@ -136,13 +136,16 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
 fn row(service: ServiceStatus) -> [String; 10] {
     let restarts = (service.restarts > 0).then(|| format!("restarts: {}", service.restarts));
     let throttled = service.throttled.map(|why| format!("throttled: {why}"));
+    let moved = service.left.map(|flight| format!("moved: {flight}"));
     let calls = service.unsupported_calls;
     let unsupported = (!calls.is_empty()).then(|| format!("tried unsupported calls: {}", calls.join(", ")));
     let differences: u64 = service.differences.values().sum();
     let repaired = (differences > 0).then(|| format!("differences repaired: {differences}"));
     let ailment = service.health_reason.filter(|_| service.exit_status.is_none());
-    let notes: Vec<_> =
-        [ailment, service.reason, throttled, repaired, restarts, unsupported].into_iter().flatten().collect();
+    let notes: Vec<_> = [ailment, service.reason, throttled, moved, repaired, restarts, unsupported]
+        .into_iter()
+        .flatten()
+        .collect();
     [
         service.name.to_string(),
         service.address.to_string(),

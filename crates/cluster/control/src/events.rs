@@ -193,7 +193,8 @@ impl Seen {
             } else {
                 format!("from {old} to {primary}")
             };
-            tell(kind, format!("{change}, term {}", now.term));
+            let cause = now.left.map_or(String::new(), |flight| format!(": {flight}"));
+            tell(kind, format!("{change}, term {}{cause}", now.term));
         }
         if now.state != before.state {
             self.state_since = time;

@@ -348,6 +348,11 @@ impl<'a> Health<'a> {
         self.primarys_report().is_some_and(|(_, primary)| primary.handed_over)
     }
 
+    /// Why the primary's predecessor has left, if that was for its machine's slowness.
+    pub fn flight(&self) -> Option<model::Flight> {
+        self.primarys_report()?.1.flight
+    }
+
     /// What the scrub has found on each node, since the replica's process there started.
     pub fn differences(&self) -> BTreeMap<NodeId, u64> {
         self.replicas().map(|(node, it)| (node, it.differences)).filter(|(_, count)| *count > 0).collect()

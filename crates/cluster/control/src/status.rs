@@ -57,6 +57,9 @@ pub struct ServiceStatus {
     pub reason: Option<String>,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
+    /// The slow machine that the primary has come from, if that is why it came.
+    #[serde(default)]
+    pub left: Option<model::Flight>,
     /// The system calls that the program has tried, and that failed because the sandbox lacks them.
     pub unsupported_calls: Vec<String>,
     /// The last few system files that the program took from other machines than its first, where they may differ.
@@ -264,6 +267,7 @@ impl ServiceStatus {
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
             state_version: service.placement.state_version,
             throttled: health.throttled().map(str::to_owned),
+            left: health.flight(),
             differences: health.differences(),
             unsupported_calls: health.unsupported_calls().to_vec(),
             foreign_files: health.foreign_files().to_vec(),

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use crate::link::Grade;
-use crate::settings::link::{DRIFT, LATE, LATE_WHEN_PRESSED, SLOW};
+use crate::settings::link::{DRIFT, LATE, LATE_WHEN_PRESSED, SLOW, SLOW_IF_FELT};
 
 /// A round trip by this machine's clock, less the time that the other machine took to answer.
 #[derive(Clone, Copy)]
@@ -53,6 +53,10 @@ impl Delay {
     /// Forgets which heartbeats were late, but not what is usual: a delay that lasts must show again.
     pub fn forgive(&mut self) {
         (self.late, self.very_late, self.is_slow) = (0, 0, false);
+    }
+
+    pub fn is_late_now(&self) -> bool {
+        self.late.trailing_ones() >= SLOW_IF_FELT
     }
 
     pub fn grade(&self) -> Grade {

@@ -6,14 +6,15 @@ use model::{NodeId, ServiceId};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
+use crate::compat::protocol6::{Shortage, Slowdown};
 use crate::echo::Stamp;
 use crate::link::{Arrival, Quality};
+use crate::moves::{Moves, Note, Reading, Room, Waiting};
 use crate::peers::{Cause, Peer, Peers};
-use crate::settings::cores::TRIAL_COUNTS_FOR;
-use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
+use crate::settings::heartbeats::{FEW_REPLICAS, LARGE, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
+use crate::settings::process::STARVED;
 use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS, OUTLAST_BY};
-use crate::slowness::{Shedding, Shortage, Slowdown};
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub enum Verdict {
     Busy(Incarnation),
     /// Its machine's pulse is overdue by so many ms. A backup suspects a primary that is itself silent for as long.
     Late(Incarnation, u8),
-    /// A primary that should leave its machine for want of cores. Until it has, it is still good to copy from.
+    /// A primary that should have left its machine for want of cores. Until it has, it is still good to copy from.
     Starved(Incarnation),
     /// Its machine is heard, and says that the process is stopped, blocked or ending, or has worked for too long.
     Stuck,
@@ -109,13 +110,37 @@ pub struct Heartbeat {
     /// shows as lossy.
     #[serde(skip)]
     pub is_large: bool,
+    /// It follows the rest, where release 0.3 takes it for padding.
+    #[serde(skip)]
+    postscript: Option<Postscript>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Postscript {
+    room: Option<Room>,
+    /// Each with the place of its replica in the heartbeat.
+    notes: Vec<(usize, Note)>,
+}
+
+impl Heartbeat {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(&(self, &self.postscript)).expect("plain data serializes");
+        bytes.resize(bytes.len().max(if self.is_large { LARGE } else { 0 }), 0);
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (heartbeat, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let postscript = if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { postscript, ..heartbeat })
+    }
 }
 
 /// Which replicas a heartbeat speaks of. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Scope {
     Changed,
-    /// Primaries that are not quiet, and all that is shared over a link in doubt.
+    /// Primaries that are not quiet, and all that is shared over a link in doubt or has clients that wait.
     Urgent,
     All,
 }
@@ -127,12 +152,8 @@ struct Hosted {
     /// Whether its peers have yet to be told of that.
     is_news: bool,
     peers: Vec<NodeId>,
-}
-
-impl Hosted {
-    fn is_short(&self) -> bool {
-        self.health.is_some_and(|it| it.primary && it.shortage == Shortage::Partial)
-    }
+    /// What each has last been told beyond that.
+    notes: Vec<Option<Note>>,
 }
 
 /// One node's. At each [`INTERVAL`](crate::settings::heartbeats::INTERVAL), hand in all that has arrived, and
@@ -148,26 +169,25 @@ pub struct Detector {
     pulsed: BTreeMap<NodeId, u32>,
     ticks: u32,
     pressed_until: Option<Moment>,
-    /// The last trial of this machine's cores, and until when it counts.
-    cores: Option<(Slowdown, Moment)>,
-    shedding: Shedding,
+    moves: Moves,
+    flights: Vec<Peer>,
     peers: Peers,
 }
 
 impl Detector {
     pub fn new(largest_message: usize) -> Self {
         let (hosted, placements_changed, serials, ticks, peers) = Default::default();
-        // A service's id and its health take at most 20 bytes, and the rest twice that.
+        // A service's id, its health and a short note take at most 22 bytes. The rest, with the long notes, takes that of eight.
         Self {
-            replicas_per_heartbeat: largest_message / 20 - 2,
+            replicas_per_heartbeat: largest_message / 22 - 8,
             hosted,
             placements_changed,
             serials,
             pulsed: BTreeMap::new(),
             ticks,
             pressed_until: None,
-            cores: None,
-            shedding: Shedding::default(),
+            moves: Moves::default(),
+            flights: Vec::new(),
             peers,
         }
     }
@@ -181,6 +201,7 @@ impl Detector {
     ) {
         let hosted = self.hosted.entry(service).or_default();
         hosted.is_news |= std::mem::replace(&mut hosted.health, health) != health;
+        self.moves.note_role(service, health.is_some_and(|it| it.primary));
         if !peers.clone().eq(hosted.peers.iter().copied()) {
             (hosted.peers, self.placements_changed) = (peers.collect(), true);
         }
@@ -189,6 +210,7 @@ impl Detector {
     pub fn host_only(&mut self, is_hosted: impl Fn(ServiceId) -> bool) {
         let count = self.hosted.len();
         self.hosted.retain(|service, _| is_hosted(*service));
+        self.moves.host_only(is_hosted);
         self.placements_changed |= self.hosted.len() != count;
     }
 
@@ -197,13 +219,23 @@ impl Detector {
         self.pressed_until = Some(now + PRESSURE_COUNTS_FOR);
     }
 
-    /// Whether a primary here, or one that could come here, is short of cores.
-    pub fn wants_trial(&self) -> bool {
-        self.hosted.values().any(Hosted::is_short) || self.peers.has_starved_primary()
+    /// Follows [`host`](Self::host): what that replica last said of its clients, and when, unless they don't wait.
+    pub fn note_waiting(&mut self, service: ServiceId, word: Option<&(Moment, Waiting)>) {
+        let is_starved = |it: &&Hosted| it.health.is_some_and(|it| it.shortage == Shortage::Total);
+        match self.hosted.get(&service).filter(is_starved) {
+            Some(hosted) => self.moves.note_starved(service, STARVED, hosted.peers.clone()),
+            None => self.moves.note_waiting(service, word),
+        }
     }
 
-    pub fn note_trial(&mut self, now: Moment, slowdown: Slowdown) {
-        self.cores = Some((slowdown, now + TRIAL_COUNTS_FOR));
+    /// Whether a primary here, or one that could come here, has clients that wait. If so, it should also be asked for
+    /// its [`news`](Self::news) at each pulse.
+    pub fn wants_readings(&self) -> bool {
+        self.moves.wants_readings()
+    }
+
+    pub fn note_reading(&mut self, reading: Reading) {
+        self.moves.note_reading(reading);
     }
 
     /// Whether it sends or expects any.
@@ -232,9 +264,10 @@ impl Detector {
 
     /// `arrived` is when it reached this machine, if that is known.
     pub fn hear(&mut self, from: NodeId, arrived: Option<Moment>, heartbeat: Heartbeat) {
+        arrived.into_iter().for_each(|at| self.moves.set_time(at));
         self.watch_peers();
         self.hear_pulse(from, arrived);
-        self.peers.note_cores(from, heartbeat.cores);
+        self.peers.note_cores(from, heartbeat.cores, heartbeat.postscript.is_some());
         if heartbeat.link_is_full {
             self.peers.note_full_link();
         }
@@ -244,7 +277,28 @@ impl Detector {
         if heartbeat.is_pressed || self.pressed_until.is_some() {
             self.peers.note_pressure(from);
         }
-        heartbeat.replicas.into_iter().for_each(|(service, health)| self.peers.hear((service, from), health));
+        self.moves.hear_room(from, heartbeat.postscript.as_ref().and_then(|it| it.room));
+        for (place, (service, health)) in heartbeat.replicas.into_iter().enumerate() {
+            let note = match &heartbeat.postscript {
+                Some(postscript) => postscript.notes.iter().find(|it| it.0 == place).map(|it| it.1),
+                None => (health.primary && health.shortage != Shortage::None).then_some(Note::Waits),
+            };
+            if health.primary {
+                self.moves.note_successor(service);
+            }
+            self.hear_note((service, from), note);
+            self.peers.hear((service, from), health);
+        }
+    }
+
+    fn hear_note(&mut self, peer: Peer, note: Option<Note>) {
+        self.peers.note_wait_for_network(peer, note == Some(Note::WaitsForNetwork));
+        let is_shared = self.hosted.get(&peer.0).is_some_and(|it| it.peers.contains(&peer.1));
+        if let Some(note) = note.filter(|_| is_shared) {
+            self.moves.hear_note(peer, note);
+            let is_welcome = self.moves.note_for(peer) == Some(Note::Welcomes);
+            self.flights.extend(is_welcome.then_some(peer));
+        }
     }
 
     /// Returns the heartbeats to send. `link_is_full` is whether this machine is sending all that it can.
@@ -252,9 +306,6 @@ impl Detector {
         self.watch_peers();
         self.peers.tick(now);
         self.pressed_until.take_if(|until| now >= *until);
-        self.cores.take_if(|(_, until)| now >= *until);
-        let short = self.hosted.iter().filter(|(_, it)| it.is_short()).map(|(service, _)| *service);
-        self.shedding.tick(now, self.cores.map(|(it, _)| it), short.collect());
         self.pulsed.values_mut().for_each(|ticks| *ticks -= 1);
         self.pulsed.retain(|_, ticks| *ticks > 0);
         self.ticks = (self.ticks + 1) % SLOW_EVERY;
@@ -269,6 +320,21 @@ impl Detector {
     /// Takes the verdicts that have changed.
     pub fn changes(&mut self) -> Vec<(Peer, Verdict)> {
         std::mem::take(&mut self.peers.changes)
+    }
+
+    /// Takes the primaries of this node that should hand over now, each with its heir.
+    pub fn handovers(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.moves.handovers)
+    }
+
+    /// Takes the primaries that are about to come here for want of cores.
+    pub fn flights(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.flights)
+    }
+
+    /// Whether a primary has left this machine for want of cores, and it has had no room since.
+    pub fn is_slow(&self) -> bool {
+        self.moves.is_slow()
     }
 
     /// Why it was last suspected.
@@ -293,19 +359,38 @@ impl Detector {
         if link_is_full {
             self.peers.note_full_link();
         }
-        let mut shared = BTreeMap::<NodeId, Vec<_>>::new();
+        self.moves.set_time(now);
+        self.moves.review();
+        let (moves, mut shared) = (&self.moves, BTreeMap::<NodeId, Vec<_>>::new());
+        let (room, most_starved) = (moves.room(), moves.most_starved());
+        let cores = most_starved.map(|(_, denied)| Slowdown::by(denied)).or(room.map(Slowdown::of));
         for (service, hosted) in &mut self.hosted {
-            let is_news = std::mem::take(&mut hosted.is_news);
+            let notes = || hosted.peers.iter().map(|peer| moves.note_for((*service, *peer)));
+            let mut is_news = std::mem::take(&mut hosted.is_news);
+            if !notes().eq(hosted.notes.iter().copied()) {
+                is_news |= notes().chain(hosted.notes.iter().copied()).any(|it| it.is_some());
+                hosted.notes = notes().collect();
+            }
+            let told = hosted.health.map(|mut health| {
+                if let Some(it) = health.verdict.incarnation().filter(|_| moves.is_overdue(*service)) {
+                    health.verdict = Verdict::Starved(it);
+                }
+                if health.shortage == Shortage::None && most_starved.is_some_and(|it| it.0 == *service) {
+                    health.shortage = Shortage::Partial;
+                }
+                health
+            });
             if hosted.health.is_some_and(Health::has_pulses) {
                 self.pulsed.extend(hosted.peers.iter().map(|peer| (*peer, OUTLAST_BY)));
             }
             for peer in &hosted.peers {
-                let due = hosted.health.filter(|health| {
-                    let is_urgent = health.is_urgent() || self.peers.has_doubts_about(*peer);
+                let due = told.filter(|health| {
+                    let is_urgent = health.is_urgent()
+                        || self.peers.has_doubts_about(*peer)
+                        || moves.has_waiting_clients(*service);
                     is_news || scope >= if is_urgent { Scope::Urgent } else { Scope::All }
                 });
-                let told = |it: Health| Health { shortage: self.shedding.told(*service, it.shortage), ..it };
-                shared.entry(*peer).or_default().extend(due.map(|health| (*service, told(health))));
+                shared.entry(*peer).or_default().extend(due.map(|health| (*service, health)));
             }
         }
         self.serials.retain(|node, _| shared.contains_key(node));
@@ -317,8 +402,10 @@ impl Detector {
                 let stamp = self.peers.stamp(now, node);
                 let has_clients =
                     || replicas.iter().any(|(_, it)| it.is_urgent()) || self.peers.has_urgent_primary(node);
-                let (cores, is_large) =
-                    (self.cores.map(|(it, _)| it), serial.is_multiple_of(2) && has_clients());
+                let is_large = serial.is_multiple_of(2) && has_clients();
+                let notes = (0..).zip(&replicas);
+                let notes = notes.filter_map(|(place, it)| Some((place, moves.note_for((it.0, node))?)));
+                let postscript = Some(Postscript { room, notes: notes.collect() });
                 heartbeats.push((
                     node,
                     Heartbeat {
@@ -330,6 +417,7 @@ impl Detector {
                         cores,
                         replicas,
                         is_large,
+                        postscript,
                     },
                 ));
             }

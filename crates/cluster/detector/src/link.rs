@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::compat::protocol6::Slowdown;
 use crate::delay::{Delay, Transit};
 use crate::echo::Echoes;
 use crate::loss::Loss;
-use crate::slowness::Slowdown;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Grade {
@@ -46,6 +46,8 @@ pub(crate) struct Link {
     pub echoes: Echoes,
     /// Of the machine at the other end.
     pub cores: Option<Slowdown>,
+    /// Whether that one's primaries leave it by themselves, as all do since release 0.4.
+    pub hands_over: bool,
 }
 
 impl Link {
@@ -62,6 +64,10 @@ impl Link {
 
     pub fn excuse_delay(&mut self) {
         self.delay.excuse();
+    }
+
+    pub fn is_late_now(&self) -> bool {
+        self.delay.is_late_now()
     }
 
     pub fn inward(&self) -> Quality {

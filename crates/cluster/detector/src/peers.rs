@@ -3,7 +3,7 @@
 //! Silence counts only while the observer is awake, and each tick first reads all that has arrived. So an
 //! observer that was paused or starved suspects nobody for it.
 //!
-//! A primary on a machine that is [slow](crate::slowness) is never silent for long, and yet its clients stall. It is
+//! A primary whose link is [slow](crate::slowness) is never silent for long, and yet its clients stall. It is
 //! suspected too.
 //!
 //! A machine that is heard but doesn't hear is of no more use than a silent one, as a primary or to copy from.
@@ -12,16 +12,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use model::{NodeId, ServiceId};
+use model::{Lack, NodeId, ServiceId};
 use state::Moment;
 
+use crate::compat::protocol6::{Shortage, Slowdown};
 use crate::delay::Transit;
 use crate::echo::Stamp;
 use crate::link::{Arrival, Link, Quality};
 use crate::pulses::Pulses;
 use crate::settings::heartbeats::INTERVAL;
 use crate::settings::timeout::{ABSENT, BESIDE_A_SURVIVOR, LONGEST, SHORTEST};
-use crate::slowness::{Evacuations, Machine, Shortage, Slowdown};
+use crate::slowness::{Evacuations, Machine};
 use crate::timeout::Timeouts;
 use crate::{Health, Verdict};
 
@@ -40,6 +41,17 @@ pub enum Cause {
     Reported,
 }
 
+impl Cause {
+    /// What a primary that is deposed for it has lacked, if it was still heard.
+    pub fn lack(self) -> Option<Lack> {
+        match self {
+            Self::Lossy | Self::Slow => Some(Lack::Link),
+            Self::Starved => Some(Lack::Cores),
+            Self::Silent(_) | Self::Deaf | Self::Reported => None,
+        }
+    }
+}
+
 impl fmt::Display for Cause {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -47,7 +59,7 @@ impl fmt::Display for Cause {
             Self::Deaf => write!(out, "its node is heard, but hears nothing from this one"),
             Self::Lossy => write!(out, "its link loses heartbeats, and the other replica's doesn't"),
             Self::Slow => write!(out, "its link delays heartbeats, and the other replica's doesn't"),
-            Self::Starved => write!(out, "its machine is short of cores, and the other replica's isn't"),
+            Self::Starved => write!(out, "its machine is short of cores, and it has not handed over"),
             Self::Reported => write!(out, "its node says that its process is stopped, stuck or ending"),
         }
     }
@@ -61,6 +73,8 @@ struct Watch {
     verdict: Option<Verdict>,
     last: Option<Health>,
     heard: Moment,
+    /// Whether its clients do, by its own word.
+    waits_for_network: bool,
     first_heard: Option<Moment>,
 }
 
@@ -125,6 +139,10 @@ impl Peers {
         self.pulses.note_pressure(node);
     }
 
+    pub fn note_wait_for_network(&mut self, peer: Peer, waits: bool) {
+        self.watches.entry(peer).and_modify(|watch| watch.waits_for_network = waits);
+    }
+
     pub fn hear(&mut self, peer: Peer, mut health: Health) {
         let trouble = match self.links.get(&peer.1) {
             _ if health.verdict.incarnation().is_none() => None,
@@ -139,7 +157,8 @@ impl Peers {
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
         if health.verdict.is_suspicion() {
-            watch.cause = trouble.or(Some(Cause::Reported));
+            let is_starved = matches!(health.verdict, Verdict::Starved(_));
+            watch.cause = trouble.or(Some(if is_starved { Cause::Starved } else { Cause::Reported }));
         }
         if let Some(last) = watch.last.replace(health).filter(|last| last.primary && health.primary) {
             self.timeouts.note_silence(self.awake, peer.1, last, self.awake - watch.heard);
@@ -168,29 +187,29 @@ impl Peers {
             .filter_map(|(peer, watch)| watch.verdict?.incarnation().and(Some((*peer, watch.last?))))
     }
 
-    fn machine(&self, node: NodeId, Health { shortage, .. }: Health) -> Option<Machine> {
-        self.links.get(&node).map(|link| Machine { link: link.quality(), cores: link.cores, shortage })
+    fn machine(&self, peer: Peer, health: Health) -> Option<Machine> {
+        let (link, watch) = (self.links.get(&peer.1)?, self.watches.get(&peer)?);
+        Some(Machine {
+            link: link.quality(),
+            is_choked: watch.waits_for_network && link.is_late_now(),
+            is_just_heard: self.awake <= watch.heard + INTERVAL,
+            cores: link.cores,
+            shortage: if link.hands_over { Shortage::None } else { health.shortage },
+        })
     }
 
     fn why_leave(&mut self, peer: Peer, health: Health) -> Option<Cause> {
-        let machine = self.machine(peer.1, health)?;
+        let machine = self.machine(peer, health)?;
         let cause = self
             .living()
             .filter(|((service, node), _)| *service == peer.0 && *node != peer.1)
-            .find_map(|((_, node), health)| machine.is_worse_than(self.machine(node, health)?));
+            .find_map(|(other, health)| machine.is_worse_than(self.machine(other, health)?));
         self.evacuations.review(self.awake, peer, cause)
     }
 
-    pub fn note_cores(&mut self, node: NodeId, cores: Option<Slowdown>) {
-        self.links.entry(node).or_default().cores = cores;
-    }
-
-    pub fn has_starved_primary(&self) -> bool {
-        let is_recent = |watch: &Watch| self.awake < watch.heard + LONGEST;
-        let primary = |((_, node), watch): (&Peer, &Watch)| {
-            self.machine(*node, watch.last.filter(|it| it.primary && is_recent(watch))?)
-        };
-        self.watches.iter().filter_map(primary).any(Machine::lacks_cores)
+    pub fn note_cores(&mut self, node: NodeId, cores: Option<Slowdown>, hands_over: bool) {
+        let link = self.links.entry(node).or_default();
+        (link.cores, link.hands_over) = (cores, hands_over);
     }
 
     pub fn has_urgent_primary(&self, node: NodeId) -> bool {

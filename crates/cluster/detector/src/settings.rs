@@ -44,24 +44,57 @@ pub mod pulses {
     pub const GRACE_IF_STEADY: Duration = ms(15);
 }
 
-/// When a machine has too few cores for a primary.
-pub mod cores {
+/// When a primary leaves a machine that lacks cores. `journal/moving-by-waits.md` has the measurements.
+pub mod moves {
+    use std::ops::Range;
+
     use super::*;
 
-    /// A replica and its program are short of them if their threads have waited for this share of the time, and
-    /// for this many times as long as they ran.
-    pub const WAITED: (f64, u32) = (0.5, 2);
-    /// A *trial* times this much work, so many times.
-    pub const TRIAL: (Duration, u32) = (ms(8), 3);
-    pub const TRIAL_EVERY: Duration = ms(1000);
-    pub const TRIAL_COUNTS_FOR: Duration = ms(2500);
-    /// Another machine would do better if it is this many times as fast, for longer than a shortage takes to be over.
-    pub const BETTER: (u16, Duration) = (3, ms(400));
-    /// A machine lets one primary go at first, and twice as many in all each time that the shortage has lasted this much
-    /// longer. By then the last have gone, and the waits of the rest have been counted again.
-    pub const SHEDDING_DOUBLES: Duration = ms(750);
-    /// One that is this many times as slow as it should be lets all go at once, or the last would pass the promised stall.
-    pub const HOPELESS: u16 = 7;
+    /// While clients wait this long, their machines measure their room. From that long their primary may leave.
+    pub const NOTICEABLE: Duration = ms(25);
+    pub const LONG: Duration = ms(100);
+    /// No burst explains this, and it leaves no time to wait for another primary's move.
+    pub const URGENT: Duration = ms(250);
+    pub const MOST_AT_ONCE: usize = 8;
+    /// An epoch this large takes its time on any link.
+    pub const BULKY: u64 = 4 << 20;
+
+    pub const READING: Duration = heartbeats::INTERVAL;
+    /// How many readings a judgement needs, and how many are kept.
+    pub const READINGS: Range<usize> = 3..7;
+    /// A machine's usual idle time is a moving average over this long, which outlasts a burst.
+    pub const USUAL_OVER: Duration = ms(2000);
+    /// For so long a heartbeat's word of room holds, and a request for a welcome.
+    pub const FRESH_FOR: Duration = ms(100);
+    /// And for so long, word of clients that wait.
+    pub const LINGER: Duration = ms(1000);
+
+    /// The machine is to blame only if the service has wanted this much of a core more than it got.
+    pub const LOST: f32 = 0.15;
+    /// A machine is *slower* than another if so much more of its time is withheld. The other must then have this share
+    /// of what the service uses to spare. Its own services make up the rest, with longer rounds.
+    pub const SLOWER_BY: f32 = 0.15;
+    pub const SPARE_IF_FASTER: f32 = 0.5;
+    /// It is *fuller* if the other has so many times as much to spare. That must be this many times what the service
+    /// uses, or it would soon come back, and at least that many cores.
+    pub const FULLER_BY: f32 = 4.0;
+    pub const HEADROOM: f32 = 1.5;
+    pub const LEAST_ROOM: f32 = 0.25;
+    /// It also counts as fuller for a service that is denied this share of what it wants, for so long. With that much of
+    /// a core, its threads may only be waiting for each other.
+    pub const SHUT_OUT: (f32, Duration, f32) = (0.8, process::STARVED, 0.4);
+    /// A new primary fills its machine by catching up.
+    pub const SETTLING: Duration = ms(1000);
+
+    /// A primary that has not handed over in this time is deposed. If that fails too, it stays after that time.
+    pub const HANDOVER: Duration = ms(200);
+    pub const GIVEN_UP_AFTER: Duration = ms(1500);
+    /// A service rests after a move, and twice as long after each further one, until it has stayed for so much longer.
+    pub const FIRST_REST: Duration = ms(500);
+    pub const MOST_DOUBLINGS: u8 = 8;
+    pub const STAYED: Duration = ms(10_000);
+    /// A machine that a primary has left is slow until it has had room for this long.
+    pub const SLOW_FOR: Duration = ms(5000);
 }
 
 /// How long a replica's node may be silent.
@@ -102,6 +135,8 @@ pub mod link {
     pub const LONGEST_HOLD: Duration = ms(400);
     /// Of the last 32, this many late ones make a link slow, and it stays so down to that many.
     pub const SLOW: (u32, u32) = (16, 4);
+    /// While a primary's clients wait for the network, this many in a row do.
+    pub const SLOW_IF_FELT: u32 = 3;
     /// The usual delay rises at this rate, to follow routes that change for good.
     pub const DRIFT: f64 = 0.001;
     /// A link that turns slow this soon after a service's arrival has been filled by that service.
@@ -118,7 +153,7 @@ pub mod process {
     pub const LOOK: Duration = ms(100);
     /// It is suspected when that thread has slept this long at a stretch.
     pub const BLOCKED: Duration = ms(1500);
-    /// If it has waited this long for a core and got none at all, no trial of its machine is needed.
+    /// If it has waited this long for a core and got none at all, its clients are taken to wait.
     pub const STARVED: Duration = ms(1000);
     /// A primary that has led for [`ENDLESS`] is given up after so much work without an answer. Its successor is not.
     pub const LONG_WORK: Duration = ms(10_000);

@@ -3,14 +3,13 @@
 //! A process that is late with an answer is judged by what its main thread does. One that is working, as on
 //! a large restore, or waiting for a core, is busy: another would have the same work, and a failover adds to it.
 //! Only a primary that has led for long is given up for long work, so work that the program's state causes is done twice at most.
-//! Whether another machine has the cores that this one [lacks](crate::slowness) is for the backups to say.
+//! One that lacks cores [moves](crate::moves) if another machine has them.
 //! Time counts look by look, so a pause of the whole machine, or of the watchdog, is no evidence.
 
 use std::time::Duration;
 
 use state::Moment;
 
-use crate::settings::cores::WAITED;
 use crate::settings::process::{BLOCKED, ENDLESS, KILLED, LONG_WORK, LOOK, PING, STARVED};
 use crate::{Incarnation, Shortage, Verdict};
 
@@ -27,14 +26,6 @@ pub struct Sample {
     pub state: ThreadState,
     /// Its processor time so far.
     pub has_run: Duration,
-}
-
-/// How long the threads of a replica and its program have run in some span of time, and waited for cores.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
-    pub span: Duration,
-    pub ran: Duration,
-    pub waited: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +71,6 @@ pub struct Watchdog {
     expected: Moment,
     endless_loops: u32,
     primary_since: Option<Moment>,
-    pub usage: Usage,
     /// The host has no memory for the process. It is then suspected, but not killed: another would get none either.
     pub awaits_memory: bool,
 }
@@ -148,10 +138,8 @@ impl Watchdog {
     }
 
     pub fn shortage(&self) -> Shortage {
-        let Usage { span, ran, waited } = self.usage;
         match self.phase {
             Phase::Asked(_, late) if late.starved >= STARVED => Shortage::Total,
-            _ if waited > span.mul_f64(WAITED.0).max(ran * WAITED.1) => Shortage::Partial,
             _ => Shortage::None,
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{
-    Activity, Cause, Detector, Health, Heartbeat, Incarnation, Sample, Shortage, Slowdown, ThreadState,
-    Verdict, Watchdog,
+    Activity, Cause, Detector, Health, Heartbeat, Incarnation, Reading, Sample, ThreadState, Verdict,
+    Waiting, Watchdog,
 };
 use model::{NodeId, ServiceId};
 use state::Moment;
@@ -24,8 +24,12 @@ struct Nodes {
     on_the_way: Vec<(Moment, usize, usize, Option<Heartbeat>)>,
     pressed: Option<usize>,
     loses_large_packets: fn(usize, usize) -> bool,
-    /// How many times as long as it should work takes on each.
-    slowdowns: [u32; 3],
+    /// The share of each one's time that is.
+    withheld: [f32; 3],
+    /// Those whose heartbeats are cut down to what release 0.3 sends and reads.
+    old: [bool; 3],
+    /// The last word of the primary's clients.
+    waiting: Option<Waiting>,
     primary: Health,
     /// Further services, with primaries like that one.
     others: Vec<ServiceId>,
@@ -50,7 +54,9 @@ impl Nodes {
             on_the_way: Vec::new(),
             pressed: None,
             loses_large_packets: |_, _| false,
-            slowdowns: [1; 3],
+            withheld: [0.0; 3],
+            old: [false; 3],
+            waiting: None,
             primary: Health::new(ALIVE, true),
             others: Vec::new(),
             unseated: None,
@@ -92,12 +98,13 @@ impl Nodes {
             let activity = if unseated == self.unseated { health.activity } else { Activity::Usual };
             let peers = (0..3).filter(|other| *other != index && Some(*other) != unseated);
             detector.host(*service, Some(Health { activity, ..health }), peers.map(node));
+            detector.note_waiting(*service, self.waiting.clone().map(|it| (now, it)).as_ref());
         }
         if self.pressed == Some(index) {
             detector.note_pressure(now);
         }
-        if detector.wants_trial() {
-            detector.note_trial(now, Slowdown::of([(PULSE, PULSE * self.slowdowns[index])]));
+        if detector.wants_readings() && self.steps.is_multiple_of(IN_AN_INTERVAL) {
+            detector.note_reading(Reading { idle: 1.0, usually_idle: 1.0, withheld: self.withheld[index] });
         }
         let sent = match self.steps % IN_AN_INTERVAL {
             0 => Vec::from_iter(detector.tick(now, false).into_iter().map(|(to, it)| (to, Some(it)))),
@@ -105,6 +112,9 @@ impl Nodes {
         };
         for (to, heartbeat) in sent {
             let to = (0..3).find(|other| node(*other) == to).unwrap();
+            let as_of_old = |it| Heartbeat::decode(&postcard::to_stdvec(&it).unwrap()).unwrap();
+            let heartbeat =
+                if self.old[index] || self.old[to] { heartbeat.map(as_of_old) } else { heartbeat };
             if !heartbeat.as_ref().is_some_and(|it| it.is_large && (self.loses_large_packets)(index, to)) {
                 self.on_the_way
                     .extend(self.delays[index][to].map(|it| (self.now + it, index, to, heartbeat)));
@@ -297,41 +307,39 @@ fn a_primary_whose_large_packets_are_lost_either_way_is_suspected() {
     }
 }
 
+/// No backup welcomes a primary across releases, so it is deposed as it was then.
 #[test]
-fn a_primary_that_is_short_of_cores_is_suspected_only_if_other_machines_would_do_much_better() {
-    let cases = [
-        (Shortage::Partial, [9, 1, 2], 2),
-        (Shortage::Partial, [9, 4, 4], 0),
-        (Shortage::Partial, [1, 1, 1], 0),
-        (Shortage::None, [9, 1, 1], 0),
-        (Shortage::Total, [40, 40, 40], 0),
-    ];
-    for (shortage, slowdowns, observers) in cases {
-        let mut nodes = Nodes { slowdowns, ..Nodes::new([1.0; 3]) };
-        nodes.primary.shortage = shortage;
-        assert_eq!(nodes.suspicions_within(300), []);
-        assert_eq!(nodes.suspicions_within(700).len(), observers, "{shortage:?} {slowdowns:?}");
-        assert_eq!(nodes.suspicions_within(20_000), []);
+fn beside_the_last_release_a_starved_primary_is_suspected_only_if_other_machines_would_do_much_better() {
+    let cases = [([0.9, 0.0, 0.5], 2), ([0.9, 0.75, 0.75], 0), ([0.0; 3], 0), ([0.99; 3], 0)];
+    for old in [[true, false, false], [false, true, true], [true, true, false]] {
+        for (withheld, observers) in cases {
+            let mut nodes = Nodes { withheld, old, ..Nodes::new([1.0; 3]) };
+            nodes.waiting = Some(Waiting { wait: Duration::from_secs(1), used: 0.1, ..Waiting::default() });
+            assert_eq!(nodes.suspicions_within(400), []);
+            assert_eq!(nodes.suspicions_within(700).len(), observers, "{old:?} {withheld:?}");
+            assert_eq!(nodes.suspicions_within(20_000), []);
+        }
     }
 }
 
-/// How many of eight primaries have been suspected after each of four periods. A brief shortage ends with the first.
-fn shed_by(slowdown: u32, is_lasting: bool) -> [usize; 4] {
-    let mut nodes = Nodes { slowdowns: [slowdown, 1, 1], ..Nodes::new([1.0; 3]) };
-    nodes.others = (2..=8).map(ServiceId).collect();
-    assert_eq!(nodes.suspicions_within(1000), []);
-    nodes.primary.shortage = Shortage::Partial;
-    let mut suspicions = 0;
-    [(); 4].map(|()| {
-        suspicions += nodes.suspicions_within(760).len();
-        nodes.primary.shortage = if is_lasting { Shortage::Partial } else { Shortage::None };
-        suspicions / 2
-    })
-}
-
 #[test]
-fn a_machine_sheds_one_primary_and_more_only_while_that_does_not_help_unless_it_is_hopeless() {
-    assert_eq!([shed_by(4, false), shed_by(4, true), shed_by(9, true)], [[1; 4], [1, 2, 4, 8], [8; 4]]);
+fn a_link_that_turns_slow_is_left_sooner_if_clients_feel_that_and_others_are_well() {
+    let felt = Waiting { wait: Duration::from_millis(200), is_for_network: true, ..Waiting::default() };
+    let cases = [
+        (felt.clone(), 1, 2),
+        (felt.clone(), 3, 0),
+        (Waiting { is_bulky: true, ..felt.clone() }, 1, 0),
+        (Waiting { is_for_network: false, ..felt }, 1, 0),
+    ];
+    for ((waiting, slow_links, observers), phase) in
+        cases.iter().flat_map(|it| (0..5).map(move |at| (it, at)))
+    {
+        let mut nodes = Nodes::new([1.0; 3]);
+        nodes.suspicions_within(40 * phase);
+        nodes.delays[..*slow_links].fill([Some(Duration::from_millis(100)); 3]);
+        nodes.waiting = Some(waiting.clone());
+        assert_eq!(nodes.suspicions_within(320).len(), *observers, "{waiting:?} {slow_links} {phase}");
+    }
 }
 
 #[test]

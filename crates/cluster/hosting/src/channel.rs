@@ -108,6 +108,10 @@ pub enum Order {
     },
     /// Comes with the `cpu.stat` of the control group that holds the service to its `--cpus`.
     CpuLimit,
+    /// Its clients would do better on that node.
+    HandOver(NodeId),
+    /// Comes with the file of its [board](crate::board).
+    Board,
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
@@ -147,6 +151,8 @@ pub enum Notice {
     Served(Served),
     /// Have the files that the spec names on disk, ahead of the first epoch.
     NeedFirstFiles,
+    /// A primary has posted on its board that its clients wait, or that they no longer do.
+    Waiting(bool),
 }
 
 /// The primary of that term was still serving at that time, though it had cut no epoch lately.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 
 /// `USER_HZ` is 100 on every architecture that Linux still has.
-const TICK: Duration = Duration::from_millis(10);
+pub const TICK: Duration = Duration::from_millis(10);
 
 pub struct Member {
     pub pid: Pid,

@@ -4,6 +4,7 @@
 #![deny(unsafe_code)]
 
 pub mod blob_requests;
+pub mod board;
 pub mod channel;
 mod config;
 pub mod damage;
@@ -13,6 +14,7 @@ pub mod frames;
 mod logging;
 pub mod marker;
 pub mod second_chance;
+mod shared_memory;
 pub mod shared_times;
 pub mod topology;
 pub mod trace;

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use budget::Room;
-use rustix::fs::{MemfdFlags, SealFlags};
-use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::time::ClockId;
+
+use crate::shared_memory;
 
 /// Instants are in nanoseconds since the machine's boot.
 #[repr(C)]
@@ -23,6 +23,7 @@ struct Times {
     copies_booked_until: [AtomicU64; 2],
     idle_percent: AtomicU64,
     stolen_percent: AtomicU64,
+    still_percent: AtomicU64,
     giving_way_until: AtomicU64,
     room_per_mille: AtomicU64,
 }
@@ -43,23 +44,15 @@ pub struct SharedInstant {
 
 impl SharedTimes {
     pub fn create() -> io::Result<OwnedFd> {
-        let file = rustix::fs::memfd_create("shared_times", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        rustix::fs::ftruncate(&file, size_of::<Times>() as u64)?;
-        // Or one replica could take the memory from under all the others.
-        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok(file)
+        shared_memory::create("shared_times", size_of::<Times>())
     }
 
     /// Maps what [`create`](Self::create) made, for the rest of the process's life.
     #[expect(unsafe_code)]
     pub fn open(file: BorrowedFd) -> io::Result<Self> {
-        let (size, access) = (size_of::<Times>(), ProtFlags::READ | ProtFlags::WRITE);
-        // SAFETY: the mapping is new, aligned to a page and never removed, and all who share it use it atomically.
-        let times = unsafe {
-            let memory = rustix::mm::mmap(std::ptr::null_mut(), size, access, MapFlags::SHARED, file, 0)?;
-            rustix::mm::madvise(memory, size, Advice::LinuxDontFork)?;
-            &*memory.cast()
-        };
+        let memory = shared_memory::map(file, size_of::<Times>())?;
+        // SAFETY: the mapping is never removed, and all who share it use it atomically.
+        let times = unsafe { &*memory.cast() };
         let reckon_boot = |_| {
             let uptime = rustix::time::clock_gettime(ClockId::Monotonic);
             Instant::now() - Duration::new(uptime.tv_sec as u64, uptime.tv_nsec as u32)
@@ -114,6 +107,15 @@ impl SharedTimes {
 
     pub fn set_room(self, room: Room) {
         self.times.room_per_mille.store((room.0 * 1000.0) as u64, Ordering::Relaxed);
+    }
+
+    /// The part of the time in which the machine has just stood still. It is measured only while clients wait.
+    pub fn still_share(self) -> f64 {
+        self.times.still_percent.load(Ordering::Relaxed).min(100) as f64 / 100.0
+    }
+
+    pub fn set_still_share(self, share: f64) {
+        self.times.still_percent.store((share * 100.0) as u64, Ordering::Relaxed);
     }
 
     /// Until when some heavy replica is taken to keep to its half of the cores.

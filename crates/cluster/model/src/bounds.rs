@@ -120,6 +120,7 @@ impl Bounded for Report {
             warming_up: _,
             is_excused: _,
             handed_over: _,
+            flight: _,
             awaits_upload: _,
             first_files: _,
             awaits_gateway: _,

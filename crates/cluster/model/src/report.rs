@@ -95,12 +95,38 @@ pub struct Report {
     pub is_excused: bool,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
+    /// On a primary that came because its predecessor's machine was slow. The daemon says this.
+    #[serde(default)]
+    pub flight: Option<Flight>,
     /// On a primary: how often the program's files have come near their limit.
     #[serde(default)]
     pub disk_warnings: u32,
     /// [`Counters::differences`], as of the last second.
     #[serde(default)]
     pub differences: u64,
+}
+
+/// Why a primary has left a machine that was alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flight {
+    pub from: NodeId,
+    pub lack: Lack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Lack {
+    Cores,
+    Link,
+}
+
+impl std::fmt::Display for Flight {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.lack {
+            Lack::Cores => write!(out, "{} was short of cores", self.from),
+            Lack::Link => write!(out, "{}'s link was slow or lossy", self.from),
+        }
+    }
 }
 
 /// How the fetch goes of the files without which a replica could not launch its program.

@@ -92,7 +92,7 @@ impl Host for Process {
     }
 
     fn tend(&mut self, now: Moment) -> Result<()> {
-        self.review_waits(now);
+        self.review_waits(now)?;
         let now = self.replica.clock.instant(now);
         self.advance_import()?;
         self.peers.send_far_copies();

@@ -344,7 +344,10 @@ impl Replica {
                 committed: following.matched.min(local.consensus.committed()),
                 gap: following.gap.take(),
                 image: local.image_state(),
-                backs_off: now < self.backoff.until() || local.lacks_files || local.resigning,
+                backs_off: now < self.backoff.until()
+                    || local.lacks_files
+                    || local.resigning
+                    || local.is_recalled(now),
                 cannot_save: local.cannot_save,
                 suspended: local.suspended,
             };

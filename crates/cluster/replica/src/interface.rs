@@ -144,6 +144,8 @@ pub enum Input {
     Suspended(bool),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
+    /// This machine is slow, and that one has room. A primary makes one try to hand over to it.
+    HandOver(NodeId),
     /// It stops as soon as its status says that it has left.
     Leave,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.

@@ -45,6 +45,7 @@ impl Controller {
             unlisted_gateway: None,
             disk_hangs: false,
             disk_is_full: false,
+            is_slow: false,
             is_stopping: false,
             expires: None,
             has_expired: false,

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use detector::settings::heartbeats::INTERVAL;
-use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
+use detector::settings::pulses::IN_AN_INTERVAL;
 use detector::{
-    Activity, Detector, Duty, Health, Heartbeat, Incarnation, Sample, Slowdown, ThreadState, Verdict,
-    Watchdog,
+    Activity, Detector, Duty, Health, Heartbeat, Incarnation, Sample, ThreadState, Verdict, Waiting, Watchdog,
 };
 use rand::Rng;
 use replica::Input;
@@ -20,7 +19,7 @@ use crate::world::World;
 pub const TICK: Duration = INTERVAL.saturating_add(Duration::from_micros(300));
 
 pub struct Daemon {
-    detector: Detector,
+    pub detector: Detector,
     watchdog: Watchdog,
     /// With their true times of arrival, and their senders. Without a heartbeat it is a pulse.
     inbox: Vec<(Moment, usize, Option<Heartbeat>)>,
@@ -31,6 +30,9 @@ pub struct Daemon {
     pub hang: Option<ThreadState>,
     /// Whether it gets no core when it is runnable.
     pub is_starved: bool,
+    /// How far its primary is behind its clients, and what that has last said of it.
+    pub backlog: Duration,
+    pub waiting: Option<(Moment, Waiting)>,
     /// A verdict that is to be given again, after a false alarm.
     pub is_misinformed: [bool; MACHINES],
 }
@@ -46,6 +48,8 @@ impl Default for Daemon {
             has_primary,
             hang,
             is_starved,
+            backlog: Duration::ZERO,
+            waiting: None,
             is_misinformed,
         }
     }
@@ -81,7 +85,9 @@ impl World {
         for index in (0..MACHINES).filter(|index| self.is_awake(*index)).collect::<Vec<_>>() {
             self.watch_process(index);
             self.hear_heartbeats(index);
+            self.pass_handovers(index);
             if self.pulses_since_tick == 0 {
+                self.feel_cores(index, TICK);
                 self.beat(index, Detector::tick);
             } else {
                 let machine = &mut self.machines[index];
@@ -146,9 +152,7 @@ impl World {
         let health = |verdict| Health { verdict, primary: daemon.has_primary, activity, shortage };
         let others = nodes.iter().copied().filter(|node| *node != machine.node);
         daemon.detector.host(self.service, daemon.watchdog.verdict(now).map(health), others);
-        if daemon.detector.wants_trial() && !daemon.is_starved {
-            daemon.detector.note_trial(now, Slowdown::of([(PULSE, PULSE)]));
-        }
+        daemon.detector.note_waiting(self.service, daemon.waiting.as_ref());
         for (node, heartbeat) in make(&mut daemon.detector, now, false) {
             self.send_beat(index, node, Some(heartbeat));
         }

@@ -34,6 +34,8 @@ pub enum Fault {
     /// The replica's process answers nobody, and its machine goes on.
     Hang(usize, ThreadState),
     SlowDisk(usize, Duration),
+    /// It stands still for this percentage of the time.
+    SlowCores(usize, u8),
     FullDisk(usize),
     Files(usize, FileTrouble),
     /// One way each.
@@ -69,6 +71,7 @@ pub enum Damage {
     Down(usize),
     Paused(usize),
     SlowDisk(usize),
+    SlowCores(usize),
     FullDisk(usize),
     Files(usize),
     Cut(Vec<(usize, usize)>),
@@ -117,6 +120,10 @@ impl World {
             Fault::SlowDisk(index, slowness) => {
                 self.machines[index].disk.slowness = slowness;
                 Some(Damage::SlowDisk(index))
+            }
+            Fault::SlowCores(index, percent) => {
+                self.machines[index].withheld_percent = percent;
+                Some(Damage::SlowCores(index))
             }
             Fault::Cut(links) => {
                 links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = true);
@@ -217,6 +224,7 @@ impl World {
             Damage::Down(index) => self.boot(index),
             Damage::Paused(host) => self.resume(host),
             Damage::SlowDisk(index) => self.machines[index].disk.slowness = Duration::ZERO,
+            Damage::SlowCores(index) => self.machines[index].withheld_percent = 0,
             Damage::FullDisk(index) => {
                 self.machines[index].disk.is_full = false;
                 self.in_each_group(|it| it.happen_after(Duration::ZERO, index, Happening::Wake));

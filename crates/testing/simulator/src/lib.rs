@@ -32,6 +32,7 @@ mod scenario;
 #[cfg(test)]
 mod scripts;
 mod sizes;
+mod slow_cores;
 mod slow_syncs;
 mod world;
 
@@ -60,6 +61,8 @@ pub struct Options {
     pub tries_markers: bool,
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,
+    /// Storms also bring machines that lose most of their CPU.
+    pub slows_cores: bool,
     /// Without this, only the primaries of odd seeds send pulses, and with it only those of even ones.
     pub swaps_pulses: bool,
     pub mix: Mix,
@@ -81,6 +84,8 @@ pub struct Summary {
     pub failed_stages: BTreeSet<&'static str>,
     /// Processes that kept the vote of the one before them.
     pub resumptions: u64,
+    /// How often a primary was told to leave a slow machine.
+    pub flights: u64,
     /// Rallies that went on without some voter's disk.
     pub partial_rallies: u64,
     /// Whether the run ended early, in the loss that nothing can notice.

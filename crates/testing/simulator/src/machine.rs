@@ -33,6 +33,8 @@ pub struct Machine {
     pub is_on: bool,
     pub disk: Disk,
     pub file_trouble: Option<FileTrouble>,
+    /// The time in which it stands still.
+    pub withheld_percent: u8,
     /// Lost with the power.
     pub marker: Option<Marker>,
     /// Boxed, since it is taken out and put back for every event.
@@ -112,6 +114,7 @@ impl Machine {
             is_on: true,
             disk: Disk::default(),
             file_trouble: None,
+            withheld_percent: 0,
             marker: None,
             process: None,
             records: Table::default(),

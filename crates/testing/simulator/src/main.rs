@@ -31,6 +31,11 @@ struct Arguments {
     // journal/bug-leader-with-a-lagging-image.md.
     #[arg(long)]
     files: bool,
+    /// Add machines that lose most of their CPU to the storms.
+    // Tries handovers from slow machines beside all other faults; it has found no bug. Off so that a seed goes on
+    // replaying the run that it has named. Turn it on after a change to handovers. See journal/moving-by-waits.md.
+    #[arg(long)]
+    slow_cores: bool,
     /// Which disks the storms may ruin.
     // The other mixes try bad disks at delicate moments; the gain was not measured. They are off because they
     // draw fewer kinds of fault. `make simulate` runs each; do so after a change to replication. See
@@ -43,13 +48,14 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, replay, garble, files, mix, replicas } = Arguments::parse();
+    let Arguments { seeds, from, replay, garble, files, slow_cores, mix, replicas } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
     let options = Options {
         trace: replay.is_some(),
         garble,
         troubles_files: files,
+        slows_cores: slow_cores,
         mix,
         replicas,
         ..Options::default()

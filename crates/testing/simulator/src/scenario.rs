@@ -189,6 +189,9 @@ impl World {
             if self.options.troubles_files {
                 self.trouble_files();
             }
+            if self.options.slows_cores {
+                self.slow_some_machines();
+            }
             draw(self).into_iter().for_each(|fault| self.inflict_for_a_while(fault));
             let gap = self.up_to(mean_gap * 2);
             self.run_for(gap)?;

@@ -354,6 +354,10 @@ impl World {
             }
             return;
         }
+        let machine = event.host().filter(|host| *host < MACHINES);
+        if let Some(stop) = machine.map(|it| self.stands_still_for(it)).filter(|it| !it.is_zero()) {
+            return self.after(stop, event);
+        }
         match event {
             Event::Arrival(datagram) => self.arrive(datagram),
             Event::Process { service, machine, incarnation, happening } => self.in_group(service, |world| {

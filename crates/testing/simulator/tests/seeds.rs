@@ -39,6 +39,12 @@ fn no_answer_is_forgotten_however_many_disks_are_ruined() {
 }
 
 #[test]
+fn every_promise_holds_while_primaries_leave_slow_machines() {
+    let summaries = passing(0..200, Options { slows_cores: true, ..Options::default() });
+    assert!(summaries.iter().map(|it| it.flights).sum::<u64>() > 50);
+}
+
+#[test]
 fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
     for mix in [Mix::Usual, Mix::OneDisk] {
         passing(0..300, Options { troubles_files: true, mix, ..Options::default() });

@@ -1,6 +1,10 @@
 //! A primary's machine stays alive, and keeps its clients waiting.
 
+use std::io::{Read, Write};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Instant;
 
 use control::health::State;
 use hosting::family;
@@ -10,7 +14,7 @@ use rustix::process::{Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use wire::NodeId;
 
-use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, machine};
+use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine};
 use crate::lagging::nft;
 
 /// The fault lasts for as long as what `strike` returns.
@@ -62,6 +66,36 @@ fn a_primary_that_shares_its_only_core_with_twenty_busy_loops_is_replaced() {
         }
         [(); 20].map(|()| BusyLoop::on(core))
     });
+}
+
+/// Clients keep the program busy on any machine, so that they are sure to wait on a slow one.
+#[test]
+fn a_busy_primary_hands_over_from_a_machine_that_often_stands_still_and_events_say_why() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    let slow = cluster.await_state("kv", State::Protected).primary.unwrap();
+    let (clients, has_moved) = ([(); 32].map(|()| cluster.connect("kv", 6379)), &AtomicBool::new(false));
+    cluster.ok(&format!("dev fault slow {slow} --share 50"));
+    let began = Instant::now();
+    let status = thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || {
+                while !has_moved.load(Ordering::Relaxed) && began.elapsed() < PATIENCE {
+                    let mut answer = [0; 4];
+                    client.write_all(b"EVAL 'for _ = 1, 2e6 do end return 7' 0\r\n").unwrap();
+                    client.read_exact(&mut answer).unwrap();
+                    assert_eq!(&answer, b":7\r\n");
+                }
+            });
+        }
+        let status = await_value(|| cluster.status("kv"), |it| it.primary.is_some_and(|node| node != slow));
+        has_moved.store(true, Ordering::Relaxed);
+        status
+    });
+    let cause = format!("{slow} was short of cores");
+    assert_eq!(status.left.map(|it| it.to_string()), Some(cause.clone()));
+    await_value(|| cluster.ok("events"), |events| events.contains(&cause));
+    await_value(|| cluster.fleet().nodes[&slow].is_slow, |is_slow| *is_slow);
 }
 
 struct BusyLoop(Child);

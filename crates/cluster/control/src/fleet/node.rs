@@ -45,6 +45,9 @@ pub struct Node {
     /// Whatever has filled it, a new replica could not start there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_is_full: bool,
+    /// A primary has left it for want of cores, and it has had no room since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_slow: bool,
     /// Its daemon has been told to stop, and stays only for its handovers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stopping: bool,
@@ -98,6 +101,7 @@ impl Bounded for Node {
             unlisted_gateway: _,
             disk_hangs: _,
             disk_is_full: _,
+            is_slow: _,
             is_stopping: _,
             expires: _,
             has_expired: _,

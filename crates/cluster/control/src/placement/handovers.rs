@@ -84,7 +84,14 @@ impl<'a> Handovers<'a> {
         };
         let backups = health.copies().into_iter().filter_map(|node| planner.loads.get(&node));
         let rank = |it: &&Load| {
-            (it.node.has_expired, it.draining, it.cordoned, !it.stays_cool(millicores), it.primaries)
+            (
+                it.node.has_expired,
+                it.draining,
+                it.node.is_slow,
+                it.cordoned,
+                !it.stays_cool(millicores),
+                it.primaries,
+            )
         };
         if let Some(heir) = backups.filter(is_fit).min_by_key(rank).map(|load| load.id) {
             self.vacating.insert(primary);

@@ -19,8 +19,8 @@ pub struct Timeouts {
     /// How long after a node is seen to be down its replicas are given up. A node that is back
     /// sooner catches up by what changed, which costs far less than a copy.
     pub grace: Duration,
-    /// How long a node must have been up, and have lost no primary by a failover, before load is moved to it for
-    /// balance alone. This doubles each time that the node is lost, so a rack that flaps is left alone.
+    /// How long a node must have been up, and have lost no primary by a failover or to slowness, before load is moved to it for
+    /// balance alone. This doubles each time that the node is lost or slow, so a rack that flaps is left alone.
     pub settle: Duration,
     /// How long a replica on a live node may be neither current nor receiving a copy.
     pub lag: Duration,
@@ -85,8 +85,11 @@ struct NodePeriod {
     disk_hangs: bool,
     since: Instant,
     losses: u32,
-    /// When a service last failed over from it. Whatever drove that one away would meet the next too.
+    /// When a service last failed over or fled from it, or it said that it was slow. Whatever drove that one away would
+    /// meet the next too.
     deposed: Option<Instant>,
+    /// How often services have fled from it after it had settled again.
+    flights: u32,
 }
 
 impl Timers {
@@ -122,15 +125,22 @@ impl Timers {
                 since: now,
                 losses: 0,
                 deposed: None,
+                flights: 0,
             });
             period.disk_hangs = disk_hangs;
             let lasted = now - period.since;
             if (period.alive, period.draining) != (alive, draining) {
                 let was_lost = !period.alive && lasted >= self.timeouts.grace && !fleet.keeps_seats(*node);
                 let losses = period.losses + u32::from(was_lost);
-                *period = NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None };
+                *period =
+                    NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None, flights: 0 };
             } else if alive && lasted >= self.timeouts.forgiveness() {
                 period.losses = 0;
+            }
+            if fleet.nodes.get(node).is_some_and(|it| it.is_slow) {
+                period.deposed = Some(now);
+            } else if period.deposed.is_some_and(|at| now - at >= self.timeouts.forgiveness()) {
+                period.flights = 0;
             }
         }
 
@@ -148,9 +158,12 @@ impl Timers {
             if let Some(primary) = health.primary()
                 && let Some(last) = self.primaries.insert(service.id, primary)
                 && last != primary
-                && !health.was_handed_over()
+                && (!health.was_handed_over() || health.flight().is_some())
             {
-                self.nodes.entry(last).and_modify(|period| period.deposed = Some(now));
+                let is_anew = health.flight().is_some() && self.may_lead(last);
+                self.nodes.entry(last).and_modify(|period| {
+                    (period.deposed, period.flights) = (Some(now), period.flights + u32::from(is_anew));
+                });
             }
             for member in service.placement.members.into_iter().chain(service.stand_in.map(|it| it.absent)) {
                 let progressing =
@@ -235,7 +248,7 @@ impl Timers {
     pub(super) fn has_settled(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|period| {
             let since = period.deposed.unwrap_or(period.since);
-            period.alive && self.now - since >= self.timeouts.settling(period.losses)
+            period.alive && self.now - since >= self.timeouts.settling(period.losses.max(period.flights))
         })
     }
 }

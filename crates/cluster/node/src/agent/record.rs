@@ -61,6 +61,7 @@ impl<'a> Record<'a> {
         change(&mut record);
         record.disk_hangs = self.node.disk_hangs();
         record.disk_is_full = self.disk_is_full.load(Ordering::Relaxed);
+        record.is_slow = self.node.is_slow();
         record.is_stopping = *self.is_stopping.borrow();
         (record.expires, record.has_expired) = self.expiry();
         self.session.register(&keys::NODES.key(self.node.name()), &*record).await
@@ -97,6 +98,17 @@ impl<'a> Record<'a> {
                     "given the time that its host withholds, this machine counts as {cores} cores of {all}"
                 );
                 self.write(|record| record.cores = cores).await?;
+            }
+        }
+    }
+
+    pub async fn follow_slowness(&self) -> Result<Infallible> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let told = self.written.lock().await.is_slow;
+            if told != self.node.is_slow() {
+                tracing::warn!("this machine {}", if told { "has room again" } else { "is short of cores" });
+                self.write(|_| {}).await?;
             }
         }
     }

@@ -8,45 +8,64 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use detector::settings::heartbeats::{INTERVAL, LARGE};
+use detector::settings::heartbeats::INTERVAL;
 use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{Cause, Detector, Health, Heartbeat, Peer, Verdict};
+use hosting::channel::Order;
+use hosting::shared_times::SharedTimes;
+use model::{Flight, Lack};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, clock_gettime, timerfd_create,
+    timerfd_settime,
+};
 use state::Moment;
 use wire::traffic::Inbound;
 use wire::{NodeId, Role, tunnel};
 
 use super::Daemon;
-use super::core_trials::CoreTrials;
 use super::hosted::{Hosted, Status};
+use super::readings::Readings;
 use crate::ReplicaRole;
 
 /// An empty one would be the tunnel's own probe.
 const PULSE_MESSAGE: &[u8] = &[0];
 
 /// Lets other threads have news sent before the next tick.
-pub(super) struct EarlyTick(OwnedFd);
+pub(super) struct EarlyTick {
+    news: OwnedFd,
+    /// A timeout would not run while the machine is frozen, so one that is slow would also seem silent.
+    timer: OwnedFd,
+}
 
 impl EarlyTick {
     pub fn new() -> io::Result<Self> {
-        Ok(Self(rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+        let news = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self { news, timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)? })
     }
 
     pub fn beat_now(&self) {
         // If this fails, the news goes with the next tick.
-        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+        let _ = rustix::io::write(&self.news, &1u64.to_ne_bytes());
     }
 
     /// Whether there was news before the deadline.
     fn wait(&self, deadline: Instant) -> bool {
-        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
-        rustix::event::poll(&mut [PollFd::new(&self.0, PollFlags::IN)], timeout.as_ref()) == Ok(1)
-            && rustix::io::read(&self.0, &mut [0; 8]).is_ok()
+        // Zero would stop the timer.
+        let left = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let once =
+            Itimerspec { it_interval: Timespec::default(), it_value: left.try_into().unwrap_or_default() };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
+            .expect("it is a timer, and that is a time");
+        let mut files = [&self.news, &self.timer].map(|it| PollFd::new(it, PollFlags::IN));
+        rustix::event::poll(&mut files, None).is_ok()
+            && !files[0].revents().is_empty()
+            && rustix::io::read(&self.news, &mut [0; 8]).is_ok()
     }
 }
 
@@ -54,7 +73,7 @@ struct HeartbeatLoop {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
-    trials: CoreTrials,
+    readings: Readings,
     /// Of the nodes that have shared a service with this one. Where services differ, each has its way, so that an
     /// old placement of one can't cut off the heartbeats of another.
     addresses: BTreeMap<NodeId, BTreeSet<SocketAddr>>,
@@ -69,11 +88,15 @@ struct HeartbeatLoop {
 enum Finding {
     Verdict(Peer, Verdict, Option<Cause>),
     Absent(Vec<Peer>),
+    /// A primary here should hand over to that node.
+    Handover(Peer),
+    /// That primary is about to hand over to this node.
+    Flight(Peer),
     /// How late the thread woke for a tick, and how long the tick then took.
     LateTick(Duration, Duration),
 }
 
-pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
+pub(super) fn start(daemon: Arc<Daemon>, shared: SharedTimes) -> io::Result<()> {
     let socket =
         tunnel::Socket::bind(daemon.config.listen, daemon.credentials.clone(), &[Role::Node, Role::Gateway])?
             .with_mtu(daemon.config.mtu);
@@ -84,7 +107,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         daemon: daemon.clone(),
         socket,
         detector: Detector::new(tunnel::MAX_MESSAGE),
-        trials: CoreTrials::start()?,
+        readings: Readings::start(daemon.usual.clone(), shared)?,
         addresses: BTreeMap::new(),
         listened: uptime(),
         absent: Vec::new(),
@@ -93,7 +116,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
 
-fn come_first() {
+pub(super) fn come_first() {
     let be_least_nice = |_| rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
     if let Err(error) = platform::run_in_real_time().or_else(be_least_nice) {
         tracing::warn!("heartbeats run at ordinary priority: {error}");
@@ -106,11 +129,30 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
         match finding {
             Finding::Verdict((service, node), verdict, cause) => {
                 let Ok(hosted) = daemon.hosted(service) else { continue };
+                cause
+                    .and_then(Cause::lack)
+                    .into_iter()
+                    .for_each(|lack| hosted.note_flight(Flight { from: node, lack }));
                 hosted.judge_peer(node, verdict);
                 if let Some(cause) = cause {
                     tracing::warn!(service = %hosted.original.name, "suspecting the replica on {node}: {cause}");
                 }
             }
+            Finding::Handover((service, heir)) => {
+                let Ok(hosted) = daemon.hosted(service) else { continue };
+                hosted.tell(&Order::HandOver(heir));
+                let waiting = hosted.status().waiting.clone().map(|(_, it)| it).unwrap_or_default();
+                tracing::warn!(
+                    service = %hosted.original.name,
+                    "handing over to {heir}, which has room: clients wait {:.0?}, and it gets {:.2} cores here",
+                    waiting.wait,
+                    waiting.used
+                );
+            }
+            Finding::Flight((service, from)) => daemon
+                .hosted(service)
+                .iter()
+                .for_each(|it| it.note_flight(Flight { from, lack: Lack::Cores })),
             Finding::Absent(peers) => daemon.note_absent(peers),
             Finding::LateTick(woke, took) => {
                 tracing::warn!(
@@ -150,6 +192,7 @@ impl HeartbeatLoop {
         }
         let woken = Instant::now();
         self.listen();
+        self.pass_moves();
         act(self);
         self.pass_verdicts();
         if due.elapsed() > INTERVAL {
@@ -158,10 +201,8 @@ impl HeartbeatLoop {
     }
 
     fn tick(&mut self) {
-        if let Some(slowdown) = self.trials.poll(Instant::now(), || self.detector.wants_trial()) {
-            self.detector.note_trial(uptime(), slowdown);
-        }
         self.beat(Detector::tick);
+        self.daemon.is_slow.store(self.detector.is_slow(), Ordering::Relaxed);
         let absent = self.detector.absent();
         if absent != self.absent {
             self.absent.clone_from(&absent);
@@ -170,6 +211,9 @@ impl HeartbeatLoop {
     }
 
     fn pulse(&mut self) {
+        if self.detector.wants_readings() {
+            self.beat(Detector::news);
+        }
         let now = Instant::now();
         for node in self.detector.pulse(uptime()) {
             self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, PULSE_MESSAGE));
@@ -187,10 +231,11 @@ impl HeartbeatLoop {
         }
         let (mut named, mut saw_all) = (BTreeMap::<_, BTreeSet<_>>::new(), true);
         for (service, hosted) in all_hosted.iter() {
-            let Some(status) = hosted.status_if_free() else {
+            let Some(mut status) = hosted.status_if_free() else {
                 saw_all = false;
                 continue;
             };
+            status.read_board(now);
             if status.report.presses_machine {
                 self.detector.note_pressure(now);
             }
@@ -199,6 +244,7 @@ impl HeartbeatLoop {
                 named.entry(peer.node).or_default().insert(peer.address);
             }
             self.detector.host(*service, health(now, &status), peers.iter().map(|peer| peer.node));
+            self.detector.note_waiting(*service, status.waiting.as_ref());
         }
         for (node, named) in named {
             let known = self.addresses.entry(node).or_default();
@@ -208,13 +254,14 @@ impl HeartbeatLoop {
 
     fn beat(&mut self, make: impl FnOnce(&mut Detector, Moment, bool) -> Vec<(NodeId, Heartbeat)>) {
         self.look_at_replicas();
+        self.readings.take().for_each(|reading| self.detector.note_reading(reading));
         let now = Instant::now();
         for (node, heartbeat) in make(&mut self.detector, uptime(), self.daemon.uplink.is_full(now)) {
-            let mut message = postcard::to_stdvec(&heartbeat).expect("plain data serializes");
-            message.resize(message.len().max(if heartbeat.is_large { LARGE } else { 0 }), 0);
+            let message = heartbeat.encode();
             self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, &message));
         }
         self.socket.flush();
+        self.readings.want(self.detector.wants_readings());
     }
 
     fn listen(&mut self) {
@@ -235,6 +282,14 @@ impl HeartbeatLoop {
         self.daemon.tickets.tend(now, &mut self.socket, &self.daemon.gateways);
         self.socket.flush();
         self.daemon.count_rejections(self.socket.rejected() - rejected);
+    }
+
+    /// Before a welcome leaves, so that the primary's arrival is known for what it is.
+    fn pass_moves(&mut self) {
+        let flights = self.detector.flights().into_iter().map(Finding::Flight);
+        for finding in self.detector.handovers().into_iter().map(Finding::Handover).chain(flights) {
+            let _ = self.findings.send(finding);
+        }
     }
 
     fn pass_verdicts(&mut self) {
@@ -261,7 +316,7 @@ fn dispatch(
     if let Some(node) = sender.identity.node() {
         match message {
             PULSE_MESSAGE => detector.hear_pulse(node, arrived),
-            _ => detector.hear(node, arrived, postcard::from_bytes(message).ok()?),
+            _ => detector.hear(node, arrived, Heartbeat::decode(message)?),
         }
     } else {
         let (gateway, service) = (sender.identity.gateway()?, Inbound::decode(message)?.service);

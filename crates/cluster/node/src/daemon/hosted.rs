@@ -8,15 +8,19 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use detector::{Activity, Watchdog};
+use detector::settings::moves::GIVEN_UP_AFTER;
+use detector::{Activity, Waiting, Watchdog};
+use hosting::board::Board;
 use hosting::channel::{Answer, Channel, Incarnation, Order, Question, Verdict};
 use hosting::folder::{self, Folder};
+use model::Flight;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
+use state::Moment;
 use wire::{GatewayId, NodeId, ServiceId};
 
 use super::heartbeat::uptime;
-use crate::{Assignment, Counters, Placement, Report};
+use crate::{Assignment, Counters, Placement, ReplicaRole, Report};
 
 use super::appraisal::Appraisal;
 use super::blobs::Blobs;
@@ -42,8 +46,12 @@ pub(super) struct Status {
     pub report: Report,
     pub counters: Counters,
     pub activity: Activity,
-    /// Whether it had cut an epoch, other than a follow-up, between its last two answers.
-    pub is_in_use: bool,
+    /// What a primary has last said of clients that wait, and when.
+    pub waiting: Option<(Moment, Waiting)>,
+    /// The cores that all of its processes use meanwhile.
+    pub used_by_all: Option<f32>,
+    /// When its primary was last about to leave a slow machine.
+    flight: Option<(Instant, Flight)>,
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,
     pub watchdog: Watchdog,
@@ -56,9 +64,28 @@ pub(super) struct Status {
     in_use: bool,
 }
 
+impl Status {
+    pub fn read_board(&mut self, now: Moment) {
+        if let Some(post) = self.process.as_mut().and_then(|it| it.board.take()) {
+            self.waiting = post.map(|it| (now, Waiting { used_by_all: self.used_by_all, ..it }));
+        }
+    }
+
+    /// The flight that has made this replica the primary of a new report, if one has.
+    pub fn flight_for(&self, report: &Report) -> Option<Flight> {
+        let leads = |it: &Report| (it.role == ReplicaRole::Primary).then_some(it.term);
+        match leads(report) {
+            None => None,
+            term if term == leads(&self.report) => self.report.flight,
+            _ => self.flight.filter(|(at, _)| at.elapsed() < 2 * GIVEN_UP_AFTER).map(|(_, it)| it),
+        }
+    }
+}
+
 pub(super) struct Process {
     pub incarnation: Incarnation,
     pub line: Arc<Line>,
+    pub board: Board,
     /// Whether its jail allows that call.
     pub may_modify_ldt: bool,
     /// Whether it has had a spec under which output doesn't wait for the disks.
@@ -121,7 +148,9 @@ impl Hosted {
             report: Report { service: assignment.service, ..Report::default() },
             counters: Counters::default(),
             activity: Activity::default(),
-            is_in_use: false,
+            waiting: None,
+            used_by_all: None,
+            flight: None,
             peers: BTreeMap::new(),
             watchdog: Watchdog::default(),
             ended: false,
@@ -237,6 +266,10 @@ impl Hosted {
     /// For use without the lock: a message wakes the process, which may take the sender's core for a long time.
     pub fn line(&self) -> Option<Arc<Line>> {
         self.status().process.as_ref().map(|process| process.line.clone())
+    }
+
+    pub fn note_flight(&self, flight: Flight) {
+        self.status().flight = Some((Instant::now(), flight));
     }
 
     pub fn judge_peer(&self, node: NodeId, verdict: Verdict) {

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use budget::settings::rounds::IDLE_MEASURED_OVER;
+use detector::settings::moves::USUAL_OVER;
+use hosting::family::TICK;
 use hosting::shared_times::SharedTimes;
 use hosting::topology::light_half;
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -14,32 +16,48 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 /// About how long withheld time is held against a machine.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-/// Returns the percentage of the cores that can be counted on, which it keeps current.
-pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<AtomicU32>> {
-    let dependable = Arc::new(AtomicU32::new(100));
-    let told = dependable.clone();
+/// It is kept current.
+pub(super) struct Usual {
+    dependable_percent: AtomicU32,
+    idle_millicores: AtomicU32,
+}
+
+impl Usual {
+    /// Of the cores, those that can be counted on.
+    pub fn dependable_percent(&self) -> u32 {
+        self.dependable_percent.load(Ordering::Relaxed)
+    }
+
+    pub fn idle_cores(&self) -> f32 {
+        self.idle_millicores.load(Ordering::Relaxed) as f32 / 1e3
+    }
+}
+
+pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<Usual>> {
+    let usual = Arc::new(Usual { dependable_percent: 100.into(), idle_millicores: 0.into() });
+    let told = usual.clone();
     let watch = move || {
-        let table = || fs::read_to_string("/proc/stat").unwrap_or_default();
-        let (mut before, mut withheld) = (table(), Withheld::default());
+        let (mut before, mut withheld, mut usually_idle) = (Ticks::table(), Withheld::default(), None);
         loop {
             thread::sleep(IDLE_MEASURED_OVER);
-            let (now, usual) = (table(), sched_getaffinity(None).unwrap_or_default());
-            let shares_of = |cores: &CpuSet| {
-                let ticks = Ticks::parse(&now, cores).zip(Ticks::parse(&before, cores));
-                ticks.map(|(now, before)| now.shares_since(before)).unwrap_or_default()
-            };
-            let shares = shares_of(&usual);
+            let (now, cores) = (Ticks::table(), sched_getaffinity(None).unwrap_or_default());
+            let shares_of = |cores: &CpuSet| Ticks::between(&before, &now, cores).shares();
+            let shares = shares_of(&cores);
             // Heavy replicas fill their half of the cores however long the others' epochs are.
             let is_halved = Instant::now() < shared.giving_way_until().get();
-            let light = if is_halved { shares_of(&light_half(&usual)) } else { shares };
+            let light = if is_halved { shares_of(&light_half(&cores)) } else { shares };
             shared.set_idle_share(light.idle);
             shared.set_room(shared.room().after(light.idle, light.stolen));
             shared.set_stolen_share(shares.withheld());
-            told.store(withheld.dependable_percent(shares), Ordering::Relaxed);
+            told.dependable_percent.store(withheld.dependable_percent(shares), Ordering::Relaxed);
+            let idle = shares.idle * f64::from(cores.count());
+            let usually_idle = usually_idle.get_or_insert(idle);
+            *usually_idle += (idle - *usually_idle) * IDLE_MEASURED_OVER.div_duration_f64(USUAL_OVER);
+            told.idle_millicores.store((*usually_idle * 1e3) as u32, Ordering::Relaxed);
             before = now;
         }
     };
-    thread::Builder::new().name("idle-cores".into()).spawn(watch).map(|_| dependable)
+    thread::Builder::new().name("idle-cores".into()).spawn(watch).map(|_| usual)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -69,13 +87,31 @@ impl Withheld {
 
 /// Of the cores that this node may use.
 #[derive(Clone, Copy, Default)]
-struct Ticks {
+pub(super) struct Ticks {
     idle: u64,
     stolen: u64,
     all: u64,
 }
 
 impl Ticks {
+    pub fn table() -> String {
+        fs::read_to_string("/proc/stat").unwrap_or_default()
+    }
+
+    /// Those that have passed from one table to another.
+    pub fn between(before: &str, now: &str, cores: &CpuSet) -> Self {
+        let since = |(now, before): (Self, Self)| Self {
+            idle: now.idle.saturating_sub(before.idle),
+            stolen: now.stolen.saturating_sub(before.stolen),
+            all: now.all.saturating_sub(before.all),
+        };
+        Self::parse(now, cores).zip(Self::parse(before, cores)).map(since).unwrap_or_default()
+    }
+
+    pub fn idle_time(self) -> Duration {
+        TICK.mul_f64(self.idle as f64)
+    }
+
     fn parse(table: &str, cores: &CpuSet) -> Option<Self> {
         let mut sum = Self::default();
         for row in table.lines().filter_map(|line| line.strip_prefix("cpu")).skip(1) {
@@ -92,10 +128,9 @@ impl Ticks {
         Some(sum)
     }
 
-    fn shares_since(self, before: Self) -> Shares {
-        let all = self.all.saturating_sub(before.all).max(1) as f64;
-        let share = |now: u64, before| now.saturating_sub(before) as f64 / all;
-        Shares { idle: share(self.idle, before.idle), stolen: share(self.stolen, before.stolen) }
+    fn shares(self) -> Shares {
+        let share = |ticks: u64| ticks as f64 / self.all.max(1) as f64;
+        Shares { idle: share(self.idle), stolen: share(self.stolen) }
     }
 }
 
@@ -108,7 +143,7 @@ mod tests {
         let table = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 99 0 0 0 0 0 0\ncpu1 4 0 1 1 1 0 0 1 4 0\nintr 5";
         let mut cores = CpuSet::new();
         cores.set(1);
-        let shares = Ticks::parse(table, &cores).unwrap().shares_since(Ticks::default());
+        let shares = Ticks::parse(table, &cores).unwrap().shares();
         assert_eq!(shares, Shares { idle: 0.25, stolen: 0.125 });
     }
 

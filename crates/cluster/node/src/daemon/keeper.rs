@@ -12,7 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use detector::{Activity, Duty, Usage};
+use detector::{Activity, Duty};
+use hosting::board::Board;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
 use hosting::marker::Lent;
 use hosting::{blob_requests, folder};
@@ -24,8 +25,8 @@ use rustix::process::{Pid, PidfdFlags};
 use wire::traffic::LONGEST_LEASE;
 
 use super::Daemon;
-use super::core_usage::CoreUsage;
 use super::cpu_leave::CpuLeave;
+use super::cpu_rate::CpuRate;
 use super::heartbeat::uptime;
 use super::hosted::{Hosted, Line, Process};
 use super::jailer::{self, Cell};
@@ -157,8 +158,8 @@ impl Keeper {
             return Ok(());
         }
         let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
-        let mut cores = CoreUsage::default();
         let mut knows_limit = false;
+        let mut cpu_rate = CpuRate::default();
         // It reads an older one from the disk, if that has refused the latest.
         self.hosted.reload();
         loop {
@@ -176,7 +177,6 @@ impl Keeper {
             }
             let waits = deadline.map(|deadline| deadline - uptime()).into_iter().chain(leave_lasts);
             if !channel.wait(waits.min().unwrap_or(Duration::MAX)) {
-                self.count_waits(child, &mut cores, limits.millicores);
                 self.check_on(child, cell)?;
                 continue;
             }
@@ -202,7 +202,7 @@ impl Keeper {
                 self.note_answer(&notice);
             }
             leave.note(Instant::now(), &notice);
-            self.handle(notice, file, &line)?;
+            self.handle(notice, file, &line, &mut cpu_rate)?;
         }
     }
 
@@ -217,21 +217,13 @@ impl Keeper {
         }
     }
 
-    fn count_waits(&self, child: &Child, cores: &mut CoreUsage, millicores: Option<u32>) {
-        let status = self.hosted.status();
-        let has_clients =
-            status.report.role == ReplicaRole::Primary && (status.is_in_use || status.watchdog.owes_answer());
-        // One that is short of cores may cut no epoch for a while.
-        let was_short = status.watchdog.shortage() != detector::Shortage::None;
-        drop(status);
-        let usage = match has_clients || was_short {
-            true => cores.take(Pid::from_child(child), millicores),
-            false => {
-                *cores = CoreUsage::default();
-                Some(Usage::default())
-            }
-        };
-        usage.into_iter().for_each(|usage| self.hosted.status().watchdog.usage = usage);
+    fn note_waiting(&self, do_wait: bool, line: &Line, cpu_rate: &mut CpuRate) {
+        let is_news = self.hosted.status().waiting.is_none();
+        if is_news {
+            self.daemon.early_tick.beat_now();
+        }
+        let used_by_all = cpu_rate.follow(do_wait, || line.cpu_time());
+        self.hosted.status().used_by_all = used_by_all;
     }
 
     fn check_on(&self, child: &Child, cell: &Cell) -> Result<()> {
@@ -252,6 +244,8 @@ impl Keeper {
     fn introduce(&self, line: &Arc<Line>, jail: &Jail, marker: &Lent) -> Result<bool> {
         let (incarnation, credentials) =
             (Incarnation(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
+        let board_file = Board::create()?;
+        let board = Board::open(board_file.as_fd())?;
         let forgotten = self.daemon.forgotten_gateways.lock();
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
@@ -269,6 +263,7 @@ impl Keeper {
         for file in marker.files() {
             line.channel.try_send(&Order::Marker, Some(file))?;
         }
+        line.channel.try_send(&Order::Board, Some(board_file.as_fd()))?;
         line.tell(&self.daemon.revoked());
         self.daemon.served.get(self.hosted.service).inspect(|it| line.tell(&Order::Served(*it)));
         line.tell(&Order::Gateways(gateways.clone()));
@@ -283,6 +278,7 @@ impl Keeper {
         status.process = Some(Process {
             incarnation,
             line,
+            board,
             questions,
             may_modify_ldt: jail.allows_modify_ldt,
             has_run_in_memory: false,
@@ -290,7 +286,13 @@ impl Keeper {
         Ok(true)
     }
 
-    fn handle(&self, notice: Notice, file: Option<OwnedFd>, line: &Line) -> Result<()> {
+    fn handle(
+        &self,
+        notice: Notice,
+        file: Option<OwnedFd>,
+        line: &Line,
+        cpu_rate: &mut CpuRate,
+    ) -> Result<()> {
         ensure!(
             Arc::strong_count(&self.errands) <= MOST_ERRANDS,
             "its process floods the daemon with requests"
@@ -307,6 +309,7 @@ impl Keeper {
                 })
             }
             Notice::JailWorks { .. } => bail!("its process answered another order"),
+            Notice::Waiting(do_wait) => self.note_waiting(do_wait, line, cpu_rate),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Served(served) => self.daemon.served.note(self.hosted.service, served),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
@@ -383,9 +386,6 @@ impl Keeper {
         } else {
             Activity::Usual
         };
-        // A program that only computes has no clients to wait for it.
-        let wanted = |it: &Counters| it.epochs.saturating_sub(it.follow_ups);
-        status.is_in_use = wanted(&counters) > wanted(&status.counters);
         status.counters = counters;
     }
 
@@ -421,6 +421,7 @@ impl Keeper {
         let mut status = self.hosted.status();
         report.lacks_memory = status.report.lacks_memory && report.program == ProgramState::Starting;
         report.system_files_percent = status.report.system_files_percent;
+        report.flight = status.flight_for(&report);
         status.report = report.clone();
         drop(status);
         self.daemon.early_tick.beat_now();

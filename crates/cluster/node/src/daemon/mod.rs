@@ -4,9 +4,8 @@
 mod appraisal;
 mod blobs;
 mod changing;
-mod core_trials;
-mod core_usage;
 mod cpu_leave;
+mod cpu_rate;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
@@ -19,6 +18,7 @@ mod main_thread;
 mod notices;
 mod operator;
 mod progress;
+mod readings;
 mod rebuilds;
 mod recovery;
 mod replica_log;
@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::PipeReader;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -72,7 +72,8 @@ struct Daemon {
     credentials: Credentials,
     folder: Folder,
     _claim: File,
-    dependable_percent: Arc<AtomicU32>,
+    usual: Arc<idle_cores::Usual>,
+    is_slow: AtomicBool,
     markers: Markers,
     jailer: Jailer,
     blobs: blobs::Blobs,
@@ -132,12 +133,13 @@ impl Node {
         let shared_times = SharedTimes::create()?;
         let shared = SharedTimes::open(shared_times.as_fd())?;
         let uplink = Uplink::new(shared, config.link_mbit);
-        let dependable_percent = idle_cores::start(shared)?;
+        let usual = idle_cores::start(shared)?;
         let daemon = Arc::new(Daemon {
             name,
             credentials,
             _claim: claim,
-            dependable_percent,
+            usual,
+            is_slow: AtomicBool::new(false),
             markers: Markers::open(config.markers.as_deref(), name)?,
             jailer,
             blobs: blobs::Blobs::new(pool, uplink),
@@ -172,7 +174,7 @@ impl Node {
             .listen(move || living.upgrade().iter().for_each(|it| it.pass_on_revoked()));
         let listening = || format!("can't listen on {}", daemon.config.listen);
         listener::start(daemon.clone()).with_context(listening)?;
-        heartbeat::start(daemon.clone()).with_context(listening)?;
+        heartbeat::start(daemon.clone(), shared).with_context(listening)?;
         for service in daemon.folder.services()? {
             let _ = image::mend_folder(&daemon.folder.replica(service));
             match folder::load(&daemon.folder.assignment(service)) {
@@ -197,7 +199,12 @@ impl Node {
 
     /// Of so many cores, those that services can count on.
     pub fn dependable(&self, cores: u32) -> u32 {
-        (cores * self.0.dependable_percent.load(Ordering::Relaxed)).div_ceil(100).max(1)
+        (cores * self.0.usual.dependable_percent()).div_ceil(100).max(1)
+    }
+
+    /// Whether a primary has left this machine for want of cores, and it has had no room since.
+    pub fn is_slow(&self) -> bool {
+        self.0.is_slow.load(Ordering::Relaxed)
     }
 
     /// Whether a change has long waited for the disk, so that no replica can come or go.

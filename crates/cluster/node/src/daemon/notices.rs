@@ -11,7 +11,7 @@ use crate::allowance::Allowance;
 pub(super) const COSTLY_NOTICES: Allowance = Allowance::new(1000, Duration::from_millis(10));
 
 pub(super) fn is_costly(notice: &Notice) -> bool {
-    matches!(notice, Notice::Report(_) | Notice::Copying(_) | Notice::Learned(_))
+    matches!(notice, Notice::Report(_) | Notice::Copying(_) | Notice::Learned(_) | Notice::Waiting(_))
 }
 
 pub(super) struct Received(pub Notice);
@@ -83,6 +83,7 @@ mod tests {
             unlisted_gateway: None,
             disk_hangs: false,
             disk_is_full: false,
+            is_slow: false,
             is_stopping: false,
             expires: None,
             has_expired: false,

@@ -22,6 +22,8 @@ pub struct Contention {
     pub throttled: Duration,
     /// Of the time that the machine has lately wanted to run, the share that its host has withheld.
     pub stolen: f64,
+    /// The share of the time in which the machine has stood still. The other counters may show that too, or may not.
+    pub still: f64,
 }
 
 impl Contention {
@@ -32,8 +34,10 @@ impl Contention {
 
     /// How long threads have wanted a core, and had none.
     fn lost(&self) -> Duration {
-        let stolen = self.stolen.clamp(0.0, 0.9);
-        self.queued.max(self.throttled) + self.running.mul_f64(stolen / (1.0 - stolen))
+        let [stolen, still] = [self.stolen, self.still]
+            .map(|it| it.clamp(0.0, 0.9))
+            .map(|it| self.running.mul_f64(it / (1.0 - it)));
+        still.max(self.queued.max(self.throttled) + stolen)
     }
 
     pub(super) fn lost_share(&self) -> f64 {

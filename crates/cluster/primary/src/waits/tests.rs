@@ -153,7 +153,7 @@ fn explain(stage: Stage, contention: Contention, path: Path) -> Breakdown {
 fn only_time_that_was_really_lost_is_blamed_on_the_cores() {
     let cause = |running, queued, throttled, stolen| {
         let (running, queued, throttled) = (ms(running), ms(queued), ms(throttled));
-        let contention = Contention { span: WINDOW, running, queued, throttled, stolen };
+        let contention = Contention { span: WINDOW, running, queued, throttled, stolen, still: 0.0 };
         explain(Stage::Unread, contention, Path::default()).main_cause()
     };
     assert_eq!(cause(48, 2, 0, 0.0), Cause::Program, "it computes");
@@ -168,7 +168,7 @@ fn only_time_that_was_really_lost_is_blamed_on_the_cores() {
 fn a_backlog_is_blamed_on_what_built_it_and_a_limit_is_seen_at_once() {
     let window = |running, queued, throttled| {
         let (running, queued, throttled) = (ms(running), ms(queued), ms(throttled));
-        Contention { span: WINDOW, running, queued, throttled, stolen: 0.0 }
+        Contention { span: WINDOW, running, queued, throttled, stolen: 0.0, still: 0.0 }
     };
     let mut conditions = Conditions::default();
     (0..18).for_each(|_| conditions.note_window(window(5, 45, 0), Path::default()));

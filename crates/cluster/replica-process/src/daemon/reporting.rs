@@ -1,11 +1,16 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
+use std::os::fd::{AsFd, OwnedFd};
+
 use anyhow::Result;
 use budget::Standing;
+use detector::Waiting;
+use detector::settings::moves::{BULKY, NOTICEABLE};
+use hosting::board::Board;
 use hosting::channel::{Copying, Notice};
 use hosting::trace::{Event, Trace};
-use model::{Counters, MemberReport, RecordState, ReplicaRole, Report, Stopped};
-use primary::records;
+use model::{Cause, Counters, MemberReport, RecordState, ReplicaRole, Report, Stopped};
+use primary::{Felt, records};
 use replica::{Holding, MemberStatus, Replica, Role, Status};
 use wire::NodeId;
 
@@ -19,6 +24,8 @@ use crate::timed_replica::TimedReplica;
 pub(super) struct Reported {
     pub last: Option<Report>,
     copying: Copying,
+    board: Option<Board>,
+    has_waiting_clients: bool,
     copied: CopyProgress,
     /// Follows the counter only at each ping, since a report is a write to etcd.
     differences: u64,
@@ -45,6 +52,30 @@ impl Daemon {
     pub fn report_copying(&mut self, copying: Copying) -> Result<()> {
         if std::mem::replace(&mut self.reported.copying, copying) != copying {
             self.send(&Notice::Copying(copying))?;
+        }
+        Ok(())
+    }
+
+    pub fn take_board(&mut self, file: OwnedFd) -> Result<()> {
+        self.reported.board = Some(shortage::outlast(|| Board::open(file.as_fd()))?);
+        Ok(())
+    }
+
+    /// The daemon decides whether another machine would do better. None would for a service that is at its own limit.
+    pub fn report_waits(&mut self, felt: &Felt, replica: &Replica, standing: Standing) -> Result<()> {
+        let wait = felt.wait.saturating_sub(felt.causes[Cause::Disk]);
+        let waiting = (wait >= NOTICEABLE && felt.causes[Cause::OwnLimit].is_zero()).then(|| Waiting {
+            wait,
+            used: felt.used as f32,
+            used_by_all: None,
+            starved: felt.starved as f32,
+            is_for_network: 2 * (felt.causes[Cause::Link] + felt.causes[Cause::Backups]) >= wait,
+            is_bulky: standing.is_heavy || replica.uncommitted_bytes() >= BULKY,
+            heirs: replica.successors(),
+        });
+        if std::mem::replace(&mut self.reported.has_waiting_clients, waiting.is_some()) || waiting.is_some() {
+            self.reported.board.iter_mut().for_each(|board| board.post(waiting.as_ref()));
+            self.send(&Notice::Waiting(waiting.is_some()))?;
         }
         Ok(())
     }
@@ -101,6 +132,7 @@ impl Daemon {
             condition: primary.map(|it| it.condition()).unwrap_or_default(),
             is_excused: primary.is_some_and(|it| it.is_excused()),
             handed_over: status.handed_over,
+            flight: None,
             disk_warnings: primary.map_or(0, |it| it.committed().disk.warnings),
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use state::Moment;
+use wire::NodeId;
 
 use super::Primary;
 use super::feed::Feed;
@@ -39,6 +40,8 @@ pub(super) struct Succession {
     under_way: Option<(Member, Moment)>,
     not_before: Moment,
     failures: u32,
+    /// Where the daemon has found room for a primary whose machine is slow, and until when that holds.
+    refuge: Option<(NodeId, Moment)>,
 }
 
 impl Succession {
@@ -165,6 +168,18 @@ impl Primary {
         local.membership().voters.iter().position(may_go)
     }
 
+    pub(crate) fn flee(&mut self, now: Moment, heir: NodeId) {
+        (self.succession.refuge, self.succession.not_before) = (Some((heir, now + HANDOVER_TIMEOUT)), now);
+    }
+
+    /// One whose disk or link is slower than another's would take long over the election.
+    pub(crate) fn successors(&self, local: &Local) -> Vec<NodeId> {
+        let is_fit = |it: &&Feed| it.is_voter(local) && local.wants(it.node) && saves(it) && !it.backs_off;
+        let fit = || self.feeds.iter().filter(is_fit).filter(|_| !local.membership().is_joint());
+        let has_prompt_one = fit().any(|feed| feed.is_prompt);
+        fit().filter(|feed| feed.is_prompt || !has_prompt_one).map(|feed| feed.node).collect()
+    }
+
     pub(crate) fn must_leave(&self, now: Moment, local: &Local) -> bool {
         let has_seat = local.membership().voters.contains(&local.me());
         local.resigning || local.hampered || !has_seat || self.does_without_hung_disk(now, local)
@@ -187,6 +202,10 @@ impl Primary {
         let slow_at = |voter: &Member| self.feed(voter.id)?.slow_at.filter(|at| now < *at + STEADY);
         let fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         let mut heirs: Vec<_> = fit.collect();
+        let refuge = self.succession.refuge.filter(|(_, until)| now < *until && !membership.is_joint());
+        if let Some((heir, _)) = heirs.iter().find(|(voter, _)| refuge.is_some_and(|it| it.0 == voter.node)) {
+            return Some((*heir, now));
+        }
         if !self.must_leave(now, local) {
             let (heir, since) =
                 heirs.iter().find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;

@@ -6,6 +6,7 @@ use detector::{Activity, ThreadState};
 
 use super::{SECOND, STEP, prepared_worlds};
 use crate::faults::{Damage, Fault};
+use crate::machine::MACHINES;
 use crate::world::World;
 
 /// Each with its primary.
@@ -89,5 +90,28 @@ fn a_primary_that_gets_no_core_is_replaced_unless_no_machine_has_any() {
             .zip(&mut world.machines)
             .for_each(|(index, machine)| machine.daemon.is_starved = index == primary);
         assert!(world.time_failover(Fault::Hang(primary, ThreadState::Runnable)) < 5 * SECOND / 2);
+    }
+}
+
+#[test]
+fn a_primary_hands_over_from_a_slow_machine_once_and_stays_if_all_are_slow() {
+    for (mut world, primary) in brisk_worlds() {
+        let (term, members) = (world.oracle.releasing, world.members());
+        let everywhere = world.strike((0..MACHINES).map(|index| Fault::SlowCores(index, 60)));
+        world.run_for(5 * SECOND).unwrap();
+        everywhere.into_iter().for_each(|it| world.repair(it));
+        world.run_for(10 * SECOND).unwrap();
+        assert_eq!(world.oracle.releasing, term);
+
+        // A wish for balance that nobody takes back must not bring it straight back.
+        world.strike([Fault::Prefer(primary)]);
+        world.run_for(SECOND).unwrap();
+        world.strike([Fault::EtcdOutage]);
+        let took = world.time_failover(Fault::SlowCores(primary, 90));
+        assert!(took < SECOND / 2, "{took:?}");
+        let heir = world.primary().filter(|it| *it != primary && members.contains(it)).unwrap();
+        assert!(world.machines[heir].status().unwrap().handed_over);
+        world.run_for(8 * SECOND).unwrap();
+        assert_eq!((world.primary(), world.oracle.releasing.1.0), (Some(heir), term.1.0 + 1));
     }
 }

@@ -58,6 +58,7 @@ impl World {
                 unlisted_gateway: None,
                 disk_hangs: false,
                 disk_is_full: false,
+                is_slow: false,
                 is_stopping: false,
                 expires: None,
                 has_expired: false,
@@ -384,6 +385,32 @@ fn a_node_that_primaries_have_failed_over_from_gets_none_back_until_it_has_settl
     world.unfit = None;
     world.pass(20);
     assert!(primaries(&world) >= 7);
+}
+
+#[test]
+fn a_node_gets_no_primary_back_while_it_is_slow_and_ever_later_if_they_keep_fleeing_it() {
+    let mut world = World::new(6, 3).with_services(24);
+    world.pass(60);
+    let primaries = |world: &World| Planner::new(&world.fleet).loads[&node(1)].primaries;
+    let mut seconds_without_after = |slow_for| {
+        world.unfit = Some(node(1));
+        world.obey();
+        for report in world.fleet.reports.values_mut().flat_map(|reports| reports.values_mut()) {
+            report.replica.handed_over = true;
+            report.replica.flight = Some(model::Flight { from: node(1), lack: model::Lack::Cores });
+        }
+        world.decide();
+        world.unfit = None;
+        let is_back = |second: &u32| {
+            world.fleet.nodes.get_mut(&node(1)).unwrap().is_slow = *second <= slow_for;
+            world.pass(1);
+            primaries(&world) > 0
+        };
+        let seconds = (1..1000).find(is_back).unwrap();
+        world.pass(10);
+        seconds
+    };
+    assert_eq!([300, 0, 0].map(&mut seconds_without_after), [330, 60, 120]);
 }
 
 #[test]

@@ -1,0 +1,3 @@
+//! What the last release's nodes expect.
+
+pub(crate) mod protocol6;

@@ -1,0 +1,305 @@
+//! Moving primaries off a machine that lacks cores, by what their clients feel.
+//!
+//! A primary whose clients wait says so in its node's heartbeats. Its machine and its backups' then measure their
+//! [`room`]. If the clients fall further behind and a backup's machine [would do better](choice), the node asks that one.
+//! That machine sets the cores aside, so that it takes no more than it has from all who ask, and welcomes the primary,
+//! which hands over. Only one that fails to is deposed.
+
+mod choice;
+mod room;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{NodeId, ServiceId};
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+use self::choice::Case;
+pub use self::choice::Waiting;
+use self::room::Gauge;
+pub use self::room::Reading;
+pub(crate) use self::room::Room;
+use crate::Peer;
+use crate::settings::moves::{
+    FIRST_REST, FRESH_FOR, GIVEN_UP_AFTER, HANDOVER, LEAST_ROOM, LINGER, LONG, MOST_AT_ONCE, MOST_DOUBLINGS,
+    SETTLING, SHUT_OUT, SLOW_FOR, STAYED, URGENT, USUAL_OVER,
+};
+
+/// What a node says of one of its replicas, beyond its health.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// Its clients do.
+    Waits,
+    /// And for long, though it has little to send.
+    WaitsForNetwork,
+    Leaves {
+        is_for_receiver: bool,
+        /// The cores that must be spare, and those to set aside.
+        needs: f32,
+        uses: f32,
+        /// How often it has moved in quick succession, with this time.
+        flights: u8,
+    },
+    /// From a backup: its primary may hand over to it.
+    Welcomes,
+}
+
+/// One of this node's primaries.
+#[derive(Default)]
+struct Led {
+    since: Moment,
+    /// Those that brought it here.
+    flights: u8,
+    rests_until: Moment,
+    /// The latest word, and when it came.
+    waiting: Option<(Moment, Waiting)>,
+    is_falling_behind: bool,
+    starved_since: Option<Moment>,
+    departure: Option<Departure>,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    heir: NodeId,
+    needs: f32,
+    uses: f32,
+    flights: u8,
+    /// When the heir was asked, or had answered.
+    since: Moment,
+    is_welcome: bool,
+}
+
+/// A primary on another node that has a backup here, and whose clients have lately waited.
+struct Followed {
+    node: NodeId,
+    heard: Moment,
+    /// As of its last word of leaving.
+    flights: u8,
+}
+
+/// A primary that has been welcomed.
+struct Arrival {
+    from: Peer,
+    uses: f32,
+    at: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Moves {
+    now: Moment,
+    led: BTreeMap<ServiceId, Led>,
+    followed: BTreeMap<ServiceId, Followed>,
+    arrivals: Vec<Arrival>,
+    gauge: Gauge,
+    gauges_until: Moment,
+    rooms: BTreeMap<NodeId, (Moment, Room)>,
+    last_departure: Moment,
+    /// Since a primary has left it: when it was last seen to be slow or full.
+    slow_at: Option<Moment>,
+    /// For the caller to take: each primary that should hand over now, and to whom.
+    pub handovers: Vec<Peer>,
+}
+
+fn rest_after(flights: u8) -> Duration {
+    flights.checked_sub(1).map_or(Duration::ZERO, |more| FIRST_REST * (1 << more.min(MOST_DOUBLINGS)))
+}
+
+impl Moves {
+    pub fn note_role(&mut self, service: ServiceId, is_primary: bool) {
+        if is_primary && !self.led.contains_key(&service) {
+            let flights = self.followed.remove(&service).map_or(0, |it| it.flights);
+            let rests_until = self.now + rest_after(flights);
+            self.led.insert(service, Led { since: self.now, flights, rests_until, ..Led::default() });
+        } else if !is_primary {
+            self.note_successor(service);
+            self.led.remove(&service);
+        }
+    }
+
+    /// Another replica leads, or is about to. On a starved machine, its node's word of that comes first.
+    pub fn note_successor(&mut self, service: ServiceId) {
+        if let Some(led) = self.led.get_mut(&service).filter(|it| it.has_welcome().is_some()) {
+            (led.departure, led.rests_until) = (None, self.now + GIVEN_UP_AFTER);
+            (self.last_departure, self.slow_at) = (self.now, Some(self.now));
+        }
+    }
+
+    pub fn host_only(&mut self, is_hosted: impl Fn(ServiceId) -> bool) {
+        self.led.retain(|service, _| is_hosted(*service));
+    }
+
+    /// The same word may be given again.
+    pub fn note_waiting(&mut self, service: ServiceId, word: Option<&(Moment, Waiting)>) {
+        let Some(led) = self.led.get_mut(&service) else { return };
+        let word = word.filter(|(at, _)| *at >= led.since && self.now < *at + LINGER);
+        if led.waiting.as_ref().map(|it| it.0) != word.map(|it| it.0) {
+            let wait = |word: Option<&(Moment, Waiting)>| word.map_or(Duration::ZERO, |(_, it)| it.wait);
+            led.is_falling_behind = wait(word) >= wait(led.waiting.as_ref()).max(LONG);
+            let starved = word.filter(|(_, it)| it.starved >= SHUT_OUT.0 && it.used < SHUT_OUT.2);
+            led.starved_since = starved.map(|(at, _)| led.starved_since.unwrap_or(*at));
+            led.waiting = word.cloned();
+        }
+    }
+
+    /// For a process that has had no core for so long, and so can't tell of its clients.
+    pub fn note_starved(&mut self, service: ServiceId, wait: Duration, heirs: Vec<NodeId>) {
+        let waiting = Waiting { wait, starved: 1.0, used_by_all: Some(0.0), heirs, ..Waiting::default() };
+        self.led.entry(service).and_modify(|led| {
+            (led.waiting, led.is_falling_behind) = (Some((self.now, waiting)), true);
+            led.starved_since = Some(led.since);
+        });
+    }
+
+    pub fn wants_readings(&self) -> bool {
+        self.now < self.gauges_until
+    }
+
+    pub fn note_reading(&mut self, reading: Reading) {
+        self.gauge.note(reading);
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slow_at.is_some()
+    }
+
+    /// Whether that service's primary, here or elsewhere, has clients that wait.
+    pub fn has_waiting_clients(&self, service: ServiceId) -> bool {
+        self.followed.contains_key(&service) || self.led.get(&service).is_some_and(|it| it.waiting.is_some())
+    }
+
+    /// What this machine has for a further primary.
+    pub fn room(&self) -> Option<Room> {
+        // What is set aside shrinks as the usual idle time comes to show it.
+        let set_aside = |it: &Arrival| it.uses * (-(self.now - it.at).div_duration_f32(USUAL_OVER)).exp();
+        let (room, taken) = (self.gauge.at_worst()?, self.arrivals.iter().map(set_aside).sum::<f32>());
+        let arrivals = u8::try_from(self.arrivals.len()).unwrap_or(u8::MAX);
+        Some(Room { spare: room.spare - taken, usually_spare: room.usually_spare - taken, arrivals, ..room })
+    }
+
+    pub fn hear_room(&mut self, node: NodeId, room: Option<Room>) {
+        match room {
+            Some(room) => self.rooms.insert(node, (self.now, room)),
+            None => self.rooms.remove(&node),
+        };
+    }
+
+    /// What to tell that node of the replica here.
+    pub fn note_for(&self, (service, node): Peer) -> Option<Note> {
+        let Some(led) = self.led.get(&service) else {
+            let is_expected = |it: &Arrival| it.from == (service, node) && self.now < it.at + HANDOVER;
+            return self.arrivals.iter().any(is_expected).then_some(Note::Welcomes);
+        };
+        if let Some(Departure { heir, needs, uses, flights, .. }) = led.departure {
+            return Some(Note::Leaves { is_for_receiver: heir == node, needs, uses, flights });
+        }
+        let (_, waiting) = led.waiting.as_ref()?;
+        let is_for_network = waiting.is_for_network && !waiting.is_bulky && waiting.wait >= LONG;
+        Some(if is_for_network { Note::WaitsForNetwork } else { Note::Waits })
+    }
+
+    pub fn hear_note(&mut self, (service, node): Peer, note: Note) {
+        let now = self.now;
+        if let Some(led) = self.led.get_mut(&service) {
+            let is_answer = |it: &&mut Departure| note == Note::Welcomes && it.heir == node && !it.is_welcome;
+            if let Some(departure) = led.departure.as_mut().filter(is_answer) {
+                (departure.is_welcome, departure.since) = (true, now);
+                self.handovers.push((service, node));
+            }
+        } else if let Note::Leaves { is_for_receiver, needs, uses, flights } = note {
+            self.followed.insert(service, Followed { node, heard: now, flights });
+            let is_known = self.note_for((service, node)).is_some();
+            if is_for_receiver && !is_known {
+                self.arrivals.retain(|it| it.from.0 != service);
+                if self.room().is_some_and(|it| it.usually_spare >= needs) {
+                    self.arrivals.push(Arrival { from: (service, node), uses: uses.max(0.0), at: now });
+                }
+            }
+        } else if note != Note::Welcomes {
+            let flights = self.followed.get(&service).filter(|it| it.node == node).map_or(0, |it| it.flights);
+            self.followed.insert(service, Followed { node, heard: now, flights });
+        }
+    }
+
+    /// Whether that primary should have handed over by now, and is for its backups to depose.
+    pub fn is_overdue(&self, service: ServiceId) -> bool {
+        self.led.get(&service).and_then(Led::has_welcome).is_some_and(|since| self.now >= since + HANDOVER)
+    }
+
+    /// The primary here that is denied the greatest share of what it wants, of those whose clients wait long.
+    pub fn most_starved(&self) -> Option<(ServiceId, f32)> {
+        let withheld = self.gauge.at_best()?.withheld;
+        let denied = self.led.iter().filter_map(|(service, led)| {
+            let (_, waiting) = led.waiting.as_ref().filter(|(_, it)| it.wait >= LONG)?;
+            Some((*service, waiting.starved.max(withheld)))
+        });
+        denied.max_by(|one, other| one.1.total_cmp(&other.1))
+    }
+
+    /// Comes before all else that happens at that time.
+    pub fn set_time(&mut self, now: Moment) {
+        self.now = self.now.max(now);
+    }
+
+    pub fn review(&mut self) {
+        let now = self.now;
+        self.followed.retain(|_, it| now < it.heard + LINGER);
+        self.arrivals.retain(|it| now < it.at + 3 * USUAL_OVER);
+        self.rooms.retain(|_, (heard, _)| now < *heard + FRESH_FOR);
+        self.led.values_mut().for_each(|led| led.give_up_if_in_vain(now));
+
+        let is_ill = |it: Room| it.is_slower_than(Room::FULL) || it.spare < LEAST_ROOM;
+        if self.is_slow() && self.gauge.at_best().is_some_and(is_ill) {
+            self.slow_at = Some(now);
+        }
+        self.slow_at.take_if(|at| now >= *at + SLOW_FOR);
+        if self.is_slow() || !self.followed.is_empty() || self.led.values().any(|it| it.waiting.is_some()) {
+            self.gauges_until = now + LINGER;
+        } else if !self.wants_readings() {
+            self.gauge = Gauge::default();
+        }
+        if let Some((service, departure)) = self.next_departure() {
+            // Until it has answered, its room is not known.
+            self.rooms.remove(&departure.heir);
+            self.led.entry(service).and_modify(|led| led.departure = Some(departure));
+        }
+    }
+
+    /// Each that goes leaves more for the rest, so they wait to see that, for as long as their clients can.
+    fn next_departure(&self) -> Option<(ServiceId, Departure)> {
+        let (now, here) = (self.now, self.gauge.at_best()?);
+        let under_way = self.led.values().filter(|it| it.departure.is_some()).count();
+        let is_ready = |led: &Led| led.is_falling_behind && led.departure.is_none() && now >= led.rests_until;
+        let departures = self.led.iter().filter(|(_, led)| is_ready(led)).filter_map(|(service, led)| {
+            let (told, waiting) = led.waiting.as_ref()?;
+            let has_turn = under_way == 0 && *told >= self.last_departure + FRESH_FOR;
+            (has_turn || waiting.wait >= URGENT && under_way < MOST_AT_ONCE).then_some(())?;
+            let has_settled = now >= led.since + SETTLING;
+            let is_shut_out = led.starved_since.is_some_and(|since| *told >= since + SHUT_OUT.1);
+            let rooms = waiting.heirs.iter().filter_map(|node| Some((*node, self.rooms.get(node)?.1)));
+            let (heir, needs) = Case { waiting, here, has_settled, is_shut_out }.best_of(rooms)?;
+            let has_stayed = now >= led.since + rest_after(led.flights) + STAYED;
+            let flights = if has_stayed { 1 } else { led.flights.saturating_add(1) };
+            let uses = waiting.used.max(waiting.used_by_all.unwrap_or(0.0));
+            let departure = Departure { heir, needs, uses, flights, since: now, is_welcome: false };
+            Some((waiting.wait, (*service, departure)))
+        });
+        departures.max_by_key(|(wait, _)| *wait).map(|(_, it)| it)
+    }
+}
+
+impl Led {
+    /// Since when.
+    fn has_welcome(&self) -> Option<Moment> {
+        self.departure.filter(|it| it.is_welcome).map(|it| it.since)
+    }
+
+    fn give_up_if_in_vain(&mut self, now: Moment) {
+        let lasts = if self.has_welcome().is_some() { GIVEN_UP_AFTER } else { FRESH_FOR };
+        // A try stalls clients, so one that fails counts as a move.
+        if self.departure.take_if(|it| now >= it.since + lasts).is_some_and(|it| it.is_welcome) {
+            self.flights = self.flights.saturating_add(1);
+            self.rests_until = now + rest_after(self.flights);
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Real detectors on machines that share their cores out among queues of requests.
+
+use std::time::Duration;
+
+use detector::settings::moves::{NOTICEABLE, READING, USUAL_OVER};
+use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
+use detector::{Activity, Detector, Health, Heartbeat, Incarnation, Reading, Verdict, Waiting};
+use model::{NodeId, ServiceId};
+use state::Moment;
+
+const STEP: f32 = PULSE.as_secs_f32();
+const STEPS_IN_A_WINDOW: u32 = 5;
+const STEPS_OF_A_HANDOVER: u32 = 5;
+
+struct Machine {
+    detector: Detector,
+    cores: f32,
+    withheld: f32,
+    /// The cores that other programs keep busy.
+    taken: f32,
+    /// In the reading that is under way, and over the last seconds.
+    idle: f32,
+    usually_idle: f32,
+    inbox: Vec<(NodeId, Vec<u8>)>,
+    suspicions: usize,
+}
+
+struct Service {
+    members: [usize; 3],
+    primary: usize,
+    /// In cores: what its requests need, the most that its threads can use, and what they have had.
+    demand: f32,
+    most: f32,
+    used: f32,
+    /// In seconds of a core.
+    backlog: f32,
+    /// Of the program's own making.
+    sleeps: Duration,
+    word: Option<(Moment, Waiting)>,
+    handover: Option<(u32, usize)>,
+    hands_over: bool,
+}
+
+struct Fleet {
+    steps: u32,
+    machines: Vec<Machine>,
+    services: Vec<Service>,
+    /// Each with its step, its service and its heir.
+    moves: Vec<(u32, usize, usize)>,
+    longest_wait: f32,
+    has_bursts: bool,
+}
+
+fn node(index: usize) -> NodeId {
+    format!("n{index}").parse().unwrap()
+}
+
+fn index_of(node: NodeId) -> usize {
+    node.as_str()[1..].parse().unwrap()
+}
+
+/// From 0 to 1.
+fn noise(seed: u64) -> f32 {
+    let mixed = (seed ^ seed >> 7).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) as f32 / (1 << 24) as f32
+}
+
+impl Service {
+    fn new(members: [usize; 3], demand: f32) -> Self {
+        let (used, backlog, sleeps, word, handover) = Default::default();
+        let primary = members[0];
+        Self { members, primary, demand, most: 1.0, used, backlog, sleeps, word, handover, hands_over: true }
+    }
+
+    fn wait(&self) -> f32 {
+        self.backlog / self.demand + self.sleeps.as_secs_f32()
+    }
+}
+
+impl Fleet {
+    fn of(machines: usize, cores: f32, services: impl IntoIterator<Item = Service>) -> Self {
+        let machine = |_| {
+            let (withheld, taken, idle, inbox, suspicions) = Default::default();
+            let (detector, usually_idle) = (Detector::new(1200), cores);
+            Machine { detector, cores, withheld, taken, idle, usually_idle, inbox, suspicions }
+        };
+        let (machines, services) = ((0..machines).map(machine).collect(), services.into_iter().collect());
+        let mut fleet =
+            Self { steps: 0, machines, services, moves: Vec::new(), longest_wait: 0.0, has_bursts: true };
+        fleet.run(10);
+        fleet
+    }
+
+    /// Each machine leads as many services as the others, with backups on several of them.
+    fn even(machines: usize, cores: f32, each: usize, demand: f32) -> Self {
+        let members = |at: usize| {
+            let gap = 1 + at / machines % (machines - 2);
+            [0, gap, gap + 1].map(|it| (at + it) % machines)
+        };
+        Self::of(machines, cores, (0..machines * each).map(|at| Service::new(members(at), demand)))
+    }
+
+    fn led_by(&self, index: usize) -> usize {
+        self.services.iter().filter(|it| it.primary == index).count()
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 100 {
+            self.steps += 1;
+            for index in 0..self.machines.len() {
+                self.serve(index);
+                self.beat(index);
+            }
+        }
+    }
+
+    fn now(&self) -> Moment {
+        Moment(0) + PULSE * self.steps
+    }
+
+    fn serve(&mut self, index: usize) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        let mut led = Vec::from_iter((0..).zip(&mut self.services).filter(|(_, it)| it.primary == index));
+        for (id, service) in &mut led {
+            // The rate doubles for 200 ms, about every 2 s.
+            let is_burst = self.has_bursts && noise(*id << 32 | u64::from(self.steps / 20)) < 0.1;
+            service.backlog += service.demand * STEP * if is_burst { 2.0 } else { 1.0 } / 1.1;
+        }
+        let speed = 1.0 - machine.withheld;
+        let wanted =
+            |it: &Service| (it.backlog / STEP / speed).min(it.most) * f32::from(it.handover.is_none());
+        led.sort_by(|one, other| wanted(one.1).total_cmp(&wanted(other.1)));
+        let (mut left, count) = (machine.cores - machine.taken, led.len());
+        for (place, (id, service)) in led.into_iter().enumerate() {
+            let (wanted, fair) = (wanted(service), left / (count - place) as f32);
+            let got = wanted.min(fair);
+            (left, service.used) = (left - got, got * speed);
+            service.backlog = (service.backlog - service.used * STEP).max(0.0);
+            self.longest_wait = self.longest_wait.max(service.wait());
+            if self.steps.is_multiple_of(STEPS_IN_A_WINDOW) {
+                let waiting = Waiting {
+                    wait: Duration::from_secs_f32(service.wait()),
+                    used: service.used.min(1.0),
+                    used_by_all: Some(service.used),
+                    starved: if wanted > 0.0 { 1.0 - got / wanted } else { 0.0 },
+                    heirs: service.members.into_iter().filter(|it| *it != index).map(node).collect(),
+                    ..Waiting::default()
+                };
+                service.word = (waiting.wait >= NOTICEABLE).then_some((now, waiting));
+            }
+            if let Some((_, heir)) = service.handover.take_if(|(ends, _)| self.steps >= *ends) {
+                (service.primary, service.word) = (heir, None);
+                self.moves.push((self.steps, id as usize, heir));
+            }
+        }
+        machine.idle += left * PULSE.div_duration_f32(READING);
+        machine.usually_idle += (left - machine.usually_idle) * PULSE.div_duration_f32(USUAL_OVER);
+    }
+
+    fn beat(&mut self, index: usize) {
+        let now = self.now();
+        let Machine { detector, inbox, idle, usually_idle, withheld, suspicions, .. } =
+            &mut self.machines[index];
+        for (from, bytes) in inbox.drain(..) {
+            detector.hear(from, Some(now), Heartbeat::decode(&bytes).unwrap());
+        }
+        for (service, heir) in detector.handovers() {
+            let service = &mut self.services[service.0 as usize];
+            service.handover = service.hands_over.then(|| (self.steps + STEPS_OF_A_HANDOVER, index_of(heir)));
+        }
+        let is_starved = |(_, verdict): &(_, Verdict)| matches!(verdict, Verdict::Starved(_));
+        *suspicions += detector.changes().into_iter().filter(is_starved).count();
+        let is_tick = (self.steps + index as u32).is_multiple_of(IN_AN_INTERVAL);
+        let is_read = is_tick && detector.wants_readings();
+        if is_read {
+            detector.note_reading(Reading { idle: *idle, usually_idle: *usually_idle, withheld: *withheld });
+        }
+        *idle *= f32::from(!is_tick);
+        for (id, service) in (0..).zip(&self.services).filter(|(_, it)| it.members.contains(&index)) {
+            let health = Health::new(Verdict::Alive(Incarnation(1)), service.primary == index);
+            let peers = service.members.into_iter().filter(|it| *it != index).map(node);
+            detector.host(ServiceId(id), Some(Health { activity: Activity::Usual, ..health }), peers);
+            detector.note_waiting(ServiceId(id), service.word.as_ref());
+        }
+        for (to, heartbeat) in if is_tick { detector.tick(now, false) } else { detector.news(now, false) } {
+            let bytes = heartbeat.encode();
+            assert!(bytes.len() <= 1200);
+            self.machines[index_of(to)].inbox.push((node(index), bytes));
+        }
+    }
+}
+
+#[test]
+fn clients_of_a_machine_that_loses_any_share_of_its_cores_wait_under_half_a_second() {
+    for (cores, each) in [(2.0, 2), (8.0, 10)] {
+        for (share, is_at_once) in [0.3, 0.45, 0.6, 0.9].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let mut fleet = Fleet::even(5, cores, each, 0.55);
+            for second in 1..=20u8 {
+                fleet.machines[0].withheld =
+                    if is_at_once { share } else { share * f32::from(second) / 20.0 };
+                fleet.run(1);
+            }
+            let case = format!("{cores} {share} {is_at_once}: {} {:?}", fleet.longest_wait, fleet.moves);
+            assert!(fleet.longest_wait < 0.5 && fleet.moves.len() == each - fleet.led_by(0), "{case}");
+            assert!(fleet.machines.iter().all(|it| it.suspicions == 0));
+        }
+    }
+}
+
+#[test]
+fn only_as_many_leave_as_must_and_one_at_a_time() {
+    let mut fleet = Fleet::even(5, 8.0, 10, 0.6);
+    (fleet.has_bursts, fleet.machines[0].withheld) = (false, 0.36);
+    fleet.run(30);
+    assert!((1..=2).contains(&fleet.moves.len()), "{:?}", fleet.moves);
+    assert!(fleet.moves.is_sorted_by(|one, next| next.0 > one.0 + STEPS_OF_A_HANDOVER));
+}
+
+#[test]
+fn a_machine_that_others_fill_is_left_and_is_slow_until_it_has_room_again() {
+    let mut fleet = Fleet::even(4, 2.0, 1, 0.5);
+    fleet.machines[0].taken = 1.9;
+    fleet.run(30);
+    assert!(fleet.moves.len() == 1 && fleet.longest_wait < 0.5 && fleet.machines[0].detector.is_slow());
+    (fleet.machines[0].taken, fleet.has_bursts) = (0.0, false);
+    fleet.run(10);
+    assert!(fleet.machines.iter().all(|it| !it.detector.is_slow() && !it.detector.wants_readings()));
+}
+
+#[test]
+fn when_all_are_equally_short_at_most_one_in_twenty_moves_in_five_minutes() {
+    for (cores, each, loads) in [(2.0, 2, &[0.7, 0.8, 0.9, 0.97, 1.2][..]), (4.0, 5, &[0.85, 0.95])] {
+        for busy in loads {
+            let mut fleet = Fleet::even(4, cores, each, 0.25);
+            let withheld = 1.0 - 0.25 * each as f32 / busy / cores;
+            fleet.machines.iter_mut().for_each(|it| it.withheld = withheld);
+            fleet.run(300);
+            assert!(20 * fleet.moves.len() <= fleet.services.len(), "{cores} {busy}: {:?}", fleet.moves);
+        }
+    }
+}
+
+#[test]
+fn a_program_that_sleeps_or_would_fill_any_machine_stays() {
+    let sleeper = Service { sleeps: Duration::from_millis(400), ..Service::new([0, 1, 2], 0.02) };
+    let mut fleet = Fleet::of(3, 4.0, [sleeper]);
+    fleet.machines[0].withheld = 0.5;
+    fleet.run(10);
+    assert_eq!(fleet.moves, []);
+    for (demand, most) in [(1.5, 1.0), (6.0, 32.0)] {
+        let fleet = Fleet::of(3, 4.0, [Service { most, ..Service::new([0, 1, 2], demand) }]);
+        assert!(fleet.moves.is_empty() && fleet.longest_wait > 1.0);
+    }
+}
+
+#[test]
+fn one_backup_takes_no_more_than_it_has_room_for_from_many_machines() {
+    // Machine 1 is full, so all would go to machine 0.
+    let mut fleet = Fleet::of(8, 2.0, (2..8).map(|at| Service::new([at, 0, 1], 0.6)));
+    (fleet.machines[1].taken, fleet.has_bursts) = (2.0, false);
+    fleet.run(10);
+    fleet.machines[2..].iter_mut().for_each(|it| it.withheld = 0.5);
+    fleet.run(60);
+    assert!((3..=4).contains(&fleet.led_by(0)) && fleet.moves.len() == fleet.led_by(0), "{:?}", fleet.moves);
+}
+
+#[test]
+fn slowness_that_follows_a_service_everywhere_moves_it_ever_more_seldom() {
+    let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.4)]);
+    for _ in 0..300 {
+        let primary = fleet.services[0].primary;
+        (0..)
+            .zip(&mut fleet.machines)
+            .for_each(|(at, it)| it.withheld = if at == primary { 0.8 } else { 0.0 });
+        fleet.run(1);
+    }
+    assert!((5..=11).contains(&fleet.moves.len()), "{:?}", fleet.moves);
+}
+
+#[test]
+fn a_primary_that_fails_to_hand_over_is_deposed() {
+    let mut fleet = Fleet::of(3, 1.0, [Service { hands_over: false, ..Service::new([0, 1, 2], 0.4) }]);
+    fleet.machines[0].withheld = 0.95;
+    fleet.run(1);
+    assert_eq!(Vec::from_iter(fleet.machines.iter().map(|it| it.suspicions)), [0, 1, 1]);
+}
+
+#[test]
+fn heartbeats_fit_when_hundreds_of_primaries_wait_and_leave() {
+    let services = (0..300).map(|_| Service { hands_over: false, ..Service::new([0, 1, 2], 0.1) });
+    let mut fleet = Fleet::of(3, 64.0, services);
+    fleet.machines[0].withheld = 0.9;
+    fleet.run(1);
+    assert!(fleet.machines[1].suspicions > 1);
+}

@@ -1,0 +1,95 @@
+//! Measures this machine's room, while the detector wants to know it.
+//!
+//! The host's counters tell the idle time. They miss much of the time that is withheld: by a hypervisor that doesn't
+//! say so, by a freezer, or by work of a higher priority. So a real-time thread takes short sleeps, on each core in
+//! turn, and adds up how late it wakes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use detector::Reading;
+use detector::settings::moves::{READING, READINGS};
+use hosting::shared_times::SharedTimes;
+use hosting::topology::{list_of, set_of};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::heartbeat::come_first;
+use super::idle_cores::{Ticks, Usual};
+
+const NAP: Duration = Duration::from_millis(2);
+/// Waking an idle core of a virtual machine can take this long.
+const ON_TIME: Duration = Duration::from_micros(500);
+
+pub(super) struct Readings {
+    are_wanted: Arc<AtomicBool>,
+    reader: thread::Thread,
+    taken: Receiver<Reading>,
+}
+
+impl Readings {
+    pub fn start(usual: Arc<Usual>, shared: SharedTimes) -> io::Result<Self> {
+        let (are_wanted, (give, taken)) = (Arc::<AtomicBool>::default(), mpsc::sync_channel(READINGS.end));
+        let told = are_wanted.clone();
+        let read = move || {
+            come_first();
+            loop {
+                thread::park();
+                read_while(&told, &usual, |reading| {
+                    shared.set_still_share(reading.withheld.into());
+                    // If there is no room, the heartbeats' thread is held up, and will need only later ones.
+                    let _ = give.try_send(reading);
+                });
+                shared.set_still_share(0.0);
+            }
+        };
+        let reader = thread::Builder::new().name("readings".into()).spawn(read)?.thread().clone();
+        Ok(Self { are_wanted, reader, taken })
+    }
+
+    pub fn want(&self, are_wanted: bool) {
+        if !self.are_wanted.swap(are_wanted, Ordering::Relaxed) && are_wanted {
+            self.reader.unpark();
+        }
+    }
+
+    /// Those since the last call. It never waits.
+    pub fn take(&self) -> impl Iterator<Item = Reading> {
+        self.taken.try_iter()
+    }
+}
+
+/// Those of the main thread, since this one's own change.
+fn machines_cores() -> CpuSet {
+    sched_getaffinity(Some(rustix::process::getpid())).unwrap_or_default()
+}
+
+fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
+    let (mut began, mut before) = (Instant::now(), Ticks::table());
+    for turn in (0usize..).take_while(|_| are_wanted.load(Ordering::Relaxed)) {
+        let cores = machines_cores();
+        let listed = list_of(&cores);
+        if let Some(core) = turn.checked_rem(listed.len()).map(|it| listed[it]) {
+            // If that core has just been taken away, any other will do.
+            let _ = sched_setaffinity(None, &set_of(&[core]));
+        }
+        let (mut woke, mut withheld) = (began, Duration::ZERO);
+        while woke < began + READING {
+            thread::sleep(NAP);
+            let asleep = std::mem::replace(&mut woke, Instant::now());
+            withheld += stop_within(woke - asleep);
+        }
+        let (span, table) = (woke - began, Ticks::table());
+        let idle = Ticks::between(&before, &table, &cores).idle_time().div_duration_f32(span);
+        let withheld = withheld.div_duration_f32(span);
+        give(Reading { idle, usually_idle: usual.idle_cores(), withheld });
+        (began, before) = (woke, table);
+    }
+}
+
+/// A stop that ends a nap late has on average begun in the middle of it.
+fn stop_within(nap: Duration) -> Duration {
+    if nap > NAP + ON_TIME { nap - NAP / 2 } else { Duration::ZERO }
+}
