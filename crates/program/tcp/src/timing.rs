@@ -22,6 +22,8 @@ const MOST_FOLLOWED: usize = 2048;
 const MOST_ON_A_SOCKET: usize = 256;
 /// With no room left, those that are older make way.
 const LONGEST_FOLLOWED: Duration = Duration::from_secs(60);
+/// Its sender has no connection to end, and may never be heard from again.
+const DATAGRAM_ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 /// Reads within this time belong together, as a header's and its body's.
 const TOGETHER: Duration = Duration::from_millis(10);
 /// A write that follows another by this much, with no read between them, is of another answer.
@@ -150,6 +152,9 @@ impl Timing {
                 let writes = requests.saturating_add(intake.owed.unwrap_or(0));
                 (it.phase, it.since) = (Phase::Read { writes, has_write: false }, now);
                 tell(Progress::Read);
+            }
+            Phase::Read { .. } if it.from.is_some() && now >= it.since + DATAGRAM_ANSWERED_WITHIN => {
+                tell(Progress::Void)
             }
             Phase::Read { .. } if intake.owed.is_some() || it.from != intake.from => {}
             Phase::Read { has_write: true, .. } => tell(Progress::Answered),

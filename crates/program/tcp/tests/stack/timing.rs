@@ -1,5 +1,7 @@
 //! Which write is taken for the answer to a timed request.
 
+use std::time::Duration;
+
 use state::Progress::{self, Abandoned, Answered, Queued, Read, Void, Written};
 use state::{Journey, Moment, RequestNumber};
 use tcp::{Family, Protocol, SocketId, Stack};
@@ -133,4 +135,19 @@ fn a_datagram_is_answered_only_by_one_to_its_sender() {
     assert_eq!(news(&mut server), [Read]);
     server.send(now, port, b"k", second).unwrap();
     assert_eq!(news(&mut server), [Written, Answered]);
+}
+
+#[test]
+fn datagrams_that_are_never_answered_leave_room_for_later_ones() {
+    let (mut server, mut clients) = (new_stack(SERVICE, 1500), new_stack(CLIENT, 1500));
+    let port = server.open(Protocol::Udp, Family::V4);
+    server.bind(port, (SERVICE, PORT).into()).unwrap();
+    for second in 0..1000 {
+        let (now, client) =
+            (Moment(0) + Duration::from_secs(second), clients.open(Protocol::Udp, Family::V4));
+        clients.send(now, client, b"note", Some((SERVICE, PORT).into())).unwrap();
+        clients.transmit(now, &mut |packet| server.receive_after(now, packet, timed()));
+        server.recv(now, port, &mut [0; 9]).unwrap();
+        assert!(news(&mut server).contains(&Read), "{second}");
+    }
 }
