@@ -235,7 +235,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
-- [A fault of a node can lose a last request beside near gateways](bug-lost-last-requests.md).
+- [A fault of a node lost last requests that nothing conflicted with](bug-lost-last-requests.md).
 - [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).

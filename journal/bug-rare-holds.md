@@ -18,6 +18,6 @@
   In 990009824 of `lost-etcd`, a suspension had been lifted and the primary served, but one client got nothing. In 990019685 of `old-disks`, a disk was rolled back as a handover began, and no primary came.
   Test: `seeds::clients_are_served_in_time_after_two_rare_storms`.
 - **The marked seeds play other runs** since the simulator has had [the real TCP and primary](simulator-on-real-parts.md), so their passing shows nothing.
-- **A far gateway's long freeze, open.** In 6501266 of `old-bytes`, a gateway 80 ms away woke after 5.7 s with messages that it had stamped before. All input was then up to 1.3 s late, and a client that gives up after 0.36 s got no answer for 3 s.
+- **A far gateway's long freeze.** In 6501266 of `old-bytes`, a gateway 80 ms away woke after 5.7 s with messages that it had stamped before. All input was then up to 1.3 s late, and a client that gives up after 0.36 s got no answer for 3 s.
   That looks like what is left of [the lag that a standstill feigns](simulator-on-real-parts.md#fresh-seeds). It was not traced further. Test: `seeds::impatient_clients_are_served_in_time_*`.
-  In 6700823, both gateways and a node had stood still. That one was not traced.
+  In 6700823, both gateways and a node had stood still. Both were [later traced and mended](bug-lost-last-requests.md#the-stalls-behind-a-far-frozen-gateway), and the pinned seeds removed.

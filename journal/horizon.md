@@ -58,6 +58,8 @@ By an independent check of the order of input, by a model. Clients that gave up 
 - **Not mended:** a gateway with a round trip of 60 ms loses 5 or 6 of 60 last requests in a handover, and 16 to 27 in a failover. With 0.3 it was 0, and 3 to 14. At 30 ms none is lost.
   Sorting a replay by the middle of each date's bounds would move that limit from 50 ms to about 90. It was not tried.
 
+The last requests that these two lost are [saved now](bug-lost-last-requests.md).
+
 ## Cost
 
 Gateway 1 gets a queue, and clients are bound to their gateways. One run, of a debug build on a host that was overloaded. The figures are waits, in seconds.

@@ -27,7 +27,7 @@ A client that aborts keeps a pool of connections. Without that it can't write ag
 | **Last requests were lost** to a fault of a node. In a replay, a repeat of old bytes pulled its connection's newer requests to the front, and they overtook everyone else's. | about 30 of 500 seeds, far gateways aside | Each request goes by its own date. |
 | **Steps still bred steps** beside a far gateway, three rounds in a row, since each new replay renewed their time. | 1 of 800 seeds | Steps get an eighth of any longer time. |
 | **An aborted request followed a newer one,** by 0.28 s. A gateway dates the bytes before a reset one look later, and that just missed the window in which it puts a freeze's doubt on them. So the newer request counted as old. | 1 of 3,200 seeds | The window is as long as the shortest freeze. Test: `seeds::a_frozen_gateways_aborted_request_*`. |
-| **A last request is lost** in a failover of under 1 s, if its gateway is 10 ms further away and its lease has run out. Input goes on 3 ms after the others have answered. Seed 5002036 of `old-bytes`. | 1 of 3,200 seeds | **[Open](bug-lost-last-requests.md).** |
+| **A last request is lost** in a failover of under 1 s, if its gateway is 10 ms further away and its lease has run out. Input goes on 3 ms after the others have answered. Seed 5002036 of `old-bytes`. | 1 of 3,200 seeds | [A watermark](bug-lost-last-requests.md), later. |
 | **After a primary has stood still, all input is up to 1.3 s late** while probes are out. The time that messages lay in its own socket counts as their gateway's lag. Impatient clients waited over 3 s. Seeds 5002432 and 5002783. | 2 of 3,200 seeds | Of a burst after a silence, only the quickest message counts. |
 | The bounds on a gateway's clock allowed 0.1% of drift, and the fault model 2%. | 66 failing seeds of 500, against 50 with no drift | A packet's age allows 2%. The order is promised for 0.1%, and the mix draws that. |
 

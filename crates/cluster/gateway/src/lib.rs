@@ -22,7 +22,7 @@ mod ring;
 mod unanswered;
 mod witness;
 
-pub use daemon::backlog::{Backlog, Standstills};
+pub use daemon::backlog::Backlog;
 pub use daemon::{Config, Daemon, Handle, Warning};
 pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};

@@ -2,15 +2,14 @@
 //!
 //! A message was made before it came, so the quickest one gives a lower bound. And it was made after whatever it shows
 //! that the gateway knew, so the quickest round trip gives an upper bound. No queue or pause can make either wrong.
+//! The two differ by the length of the path, there and back.
 
 use std::time::Duration;
-
-use state::Journey;
 
 use crate::time::{LONG_AGO, Nanos, nanos};
 
 /// The bounds widen by 0.1% of elapsed time, to allow for drift.
-const DRIFT: Nanos = 1000;
+pub(crate) const DRIFT: Nanos = 1000;
 /// The fault model lets two clocks' rates differ by 2%. An order with that margin would drop last requests after any
 /// long hold, so only a packet's greatest age has it.
 const WORST_DRIFT: Nanos = 50;
@@ -19,6 +18,8 @@ const WORST_DRIFT: Nanos = 50;
 const PERIOD: Nanos = nanos(Duration::from_secs(15));
 /// A peak of the lag decays by a quarter of elapsed time.
 const LAG_DECAY: Nanos = 4;
+/// What has piled up during a standstill comes within this time.
+const BURST: Nanos = nanos(Duration::from_millis(50));
 
 #[derive(Clone, Copy)]
 pub(crate) struct PeerClock {
@@ -28,10 +29,19 @@ pub(crate) struct PeerClock {
     /// The most that it is ahead, and the same with the worst drift.
     most: Nanos,
     most_at_worst: Nanos,
-    /// How far it seemed ahead by the slowest of its recent messages.
+    /// The closest that these bounds have been. It widens as they do, but not in a silence, so no one delay lengthens it.
+    shortest_trip: Nanos,
+    /// Whether a round trip has begun since its first message. A standstill may have stretched the first one.
+    is_trip_confirmed: bool,
+    /// How far it seemed ahead by the slowest message of each of the last bursts, the latest first, and when that ends.
+    bursts: [Nanos; 3],
+    burst_ends: Nanos,
+    /// The same by the recent delays that have recurred.
     slowest: Nanos,
-    /// Until a message has followed those that ended a silence: when they came, and `slowest` before them.
-    burst: Option<(Nanos, Nanos)>,
+    /// The latest of its readings, and how far it seemed ahead by that.
+    last: (Nanos, Nanos),
+    /// Its gateway may have stood still with all that came just then, which no earlier message can show.
+    first_heard: Nanos,
     /// When its last message came.
     pub heard: Nanos,
 }
@@ -44,8 +54,13 @@ impl PeerClock {
             period_ends: now + PERIOD,
             most,
             most_at_worst,
-            slowest: LONG_AGO,
-            burst: Some((now, -LONG_AGO)),
+            shortest_trip: -LONG_AGO,
+            is_trip_confirmed: false,
+            bursts: [-LONG_AGO; 3],
+            burst_ends: now,
+            slowest: -LONG_AGO,
+            last: (LONG_AGO, -LONG_AGO),
+            first_heard: now,
             heard: now,
         }
     }
@@ -53,10 +68,11 @@ impl PeerClock {
     /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
     pub fn note_message(&mut self, now: Nanos, at: Nanos, made_after: Option<Nanos>) {
         let silence = (now - self.heard).max(0);
-        self.note_lag(now, silence, at - now);
+        self.note_lag(now, silence, at);
         self.heard += silence;
         (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
         self.most_at_worst += silence / WORST_DRIFT;
+        self.shortest_trip += 2 * silence.min(BURST) / DRIFT;
         if now >= self.period_ends {
             (self.least, self.period_ends) = ([self.least[1], LONG_AGO], now + PERIOD);
         }
@@ -69,17 +85,15 @@ impl PeerClock {
         made_after.into_iter().for_each(|asked| self.note_round_trip(at, asked));
     }
 
-    /// What has piled up while either side stood still comes all at once. Only the quickest of those messages, and of
-    /// the next one, shows the path.
-    fn note_lag(&mut self, now: Nanos, silence: Nanos, ahead: Nanos) {
-        if let Some((_, before)) = self.burst {
-            self.slowest = self.slowest.max(ahead).min(before);
+    /// A gateway, a relay or this process may have stood still with a burst of messages. That says nothing of the next
+    /// one. So a delay is remembered only if it recurs, and not in the next burst, which may be the rest of the same.
+    fn note_lag(&mut self, now: Nanos, silence: Nanos, at: Nanos) {
+        if now >= self.burst_ends {
+            (self.bursts, self.burst_ends) = ([-LONG_AGO, self.bursts[0], self.bursts[1]], now + BURST);
         }
-        if self.burst.is_none_or(|(came, _)| now >= came + nanos(Journey::LOOK_EVERY)) {
-            let before = self.slowest + silence / LAG_DECAY;
-            self.burst = (silence > nanos(Journey::PROMPT_WITHIN)).then_some((now, before));
-            self.slowest = before.min(ahead);
-        }
+        self.bursts[0] = self.bursts[0].min(at - now);
+        self.slowest = (self.slowest + silence / LAG_DECAY).min(self.bursts[0].max(self.bursts[2]));
+        self.last = self.last.max((at, at - now));
     }
 
     /// What it made `at` its own time was made after `asked`.
@@ -87,6 +101,24 @@ impl PeerClock {
         (self.most, self.most_at_worst) = (self.most.min(at - asked), self.most_at_worst.min(at - asked));
         // They are higher only if its clock has stood still.
         self.least = self.least.map(|it| it.min(self.most));
+        self.shortest_trip = self.shortest_trip.min(self.most - self.least[0].max(self.least[1]));
+        self.is_trip_confirmed |= asked > self.first_heard;
+    }
+
+    /// The length of its path, there and back. Until that is confirmed, it is no more than was known `before`.
+    pub fn trip(&self, before: Nanos) -> Nanos {
+        if self.is_trip_confirmed { self.shortest_trip } else { self.shortest_trip.min(before) }
+    }
+
+    /// Within how long it answers, even if the way there has lately become as slow as the way here.
+    pub fn reach(&self) -> Nanos {
+        let lag = self.least[0].max(self.least[1]) - self.slowest;
+        if self.is_trip_confirmed { self.shortest_trip + 2 * lag.max(0) } else { 0 }
+    }
+
+    /// Whether a message that came then was among its first.
+    pub fn was_new(&self, arrived: Nanos) -> bool {
+        arrived < self.first_heard + BURST
     }
 
     pub fn has_round_trip(&self) -> bool {
@@ -115,6 +147,6 @@ impl PeerClock {
 
     /// The greatest age that its recent messages may have had when they came, if anything bounds that.
     pub fn lag(&self) -> Option<Nanos> {
-        self.has_round_trip().then(|| self.most - self.slowest)
+        self.has_round_trip().then(|| self.most - self.slowest.min(self.last.1))
     }
 }

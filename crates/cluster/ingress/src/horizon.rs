@@ -3,19 +3,25 @@
 //! A packet is dated by its gateway's clock. It is judged by the earliest that it can have reached that gateway, and
 //! moves the horizon by the latest. The horizon is saved as readings of the gateways' clocks, which go on through a
 //! failover, so no machine's time of day plays a part.
+//!
+//! Within one gateway the order is exact, even if that has stood still: each copy of a packet tells its place.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sabotage::Bug;
-use state::{Journey, Kind, Postmark, RecordKey, RecordSink, RecordSource};
+use serde::{Deserialize, Serialize};
+use state::{Journey, Kind, Moment, Postmark, RecordKey, RecordSink, RecordSource};
 
-use crate::clock::PeerClock;
+use crate::clock::{DRIFT, PeerClock};
 use crate::compat::v3;
-use crate::time::{LONG_AGO, Nanos, nanos, reading, span};
+use crate::time::{LONG_AGO, Nanos, moment, nanos, reading, span};
 
 pub(crate) const RECORD: RecordKey = RecordKey { id: 5, ..RecordKey::first(Kind(178)) };
-/// Packets whose dates differ by less may go in either order.
-const TOGETHER: Nanos = nanos(Journey::LOOK_EVERY);
+/// A gateway tells dates and places to within this.
+pub(crate) const TICK: Nanos = nanos(Duration::from_millis(1));
+/// Packets whose dates differ by less may go in either order. One date may be a tick too late, and the other two too early.
+pub(crate) const TOGETHER: Nanos = nanos(Journey::PROMPT_WITHIN) - 3 * TICK;
 /// Each run of a gateway is a session with a clock of its own. Beyond so many, the longest silent is forgotten.
 const MAX_SESSIONS: usize = 256;
 /// The horizon is saved by the clocks of so many, in case some fail with the primary.
@@ -23,13 +29,27 @@ const SAVED_SESSIONS: usize = 4;
 
 struct Session {
     clock: PeerClock,
-    /// By our clock. Its gateway may have stood still with all that came just then, which no earlier message can show.
-    first_heard: Nanos,
-    /// By that clock: the latest date of its input that has gone in, and the latest postmark.
+    /// By that clock: the latest date of its input that has gone in, and the latest place.
     newest: Nanos,
-    last_postmark: Nanos,
-    /// By our clock: the place in the queue of its last packet.
+    last_place: Nanos,
+    /// By our clock: the turn in the queue of its last packet.
     last_turn: Nanos,
+}
+
+/// The horizon by one session's clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Saved {
+    session: u64,
+    /// It was no later than this.
+    all: Moment,
+    /// The date by which that session's packets are judged against all other input.
+    others: Moment,
+    /// As in [`Session`].
+    newest: Moment,
+    last_place: Moment,
+    /// As in [`PeerClock`].
+    trip: Duration,
+    reach: Duration,
 }
 
 pub(crate) struct Horizon {
@@ -38,8 +58,8 @@ pub(crate) struct Horizon {
     /// By our clock: the latest date of all input, with its session, and the latest of all other sessions' and operators'.
     newest: (Nanos, Option<u64>),
     runner_up: Nanos,
-    /// Earlier primaries' horizon was no later than any of these readings of a session's clock.
-    inherited: Vec<(u64, u64)>,
+    /// Earlier primaries' horizon.
+    inherited: Vec<Saved>,
     is_saved: bool,
     has_v3_records: bool,
 }
@@ -78,12 +98,31 @@ impl Horizon {
         let mut sessions = Vec::from_iter(self.sessions.iter().filter(|(_, it)| it.clock.has_round_trip()));
         sessions.sort_by_key(|(_, it)| -it.clock.heard);
         let by_its_clock = |(&id, session): (&u64, &Session)| {
-            let inherited = session.clock.at_most(self.inheritance()).min(self.inherited_by(id));
-            let at = session.newest.max(session.clock.at_most(self.newest_except(id))).max(inherited);
-            (id, crate::time::moment(at).0)
+            let Session { clock, newest, last_place, .. } = session;
+            let (before, trip) = (self.inherited_by(id), self.trip(id, clock));
+            let with = |inherited: Option<Moment>, allowance: Nanos| {
+                let by_ours = |date| clock.at_most(date) - allowance;
+                let inherited = by_ours(self.inheritance()).min(inherited.map_or(-LONG_AGO, reading));
+                by_ours(self.newest_except(id)).max(inherited)
+            };
+            Saved {
+                session: id,
+                all: moment(with(before.map(|it| it.all), 0).max(*newest)),
+                others: moment(with(before.map(|it| it.others), trip / 2)),
+                newest: moment(*newest),
+                last_place: moment(*last_place),
+                trip: span(trip),
+                reach: span(clock.reach().max(trip)),
+            }
         };
-        let readings = Vec::from_iter(sessions.into_iter().take(SAVED_SESSIONS).map(by_its_clock));
-        records.put(RECORD, &postcard::to_stdvec(&readings).expect("plain data serializes"));
+        let heard = sessions.into_iter().map(by_its_clock);
+        // While nothing has gone in, what is known of a gateway that has yet to speak stays true.
+        let unheard = self.inherited.iter().filter(|it| {
+            self.newest.0 == LONG_AGO
+                && self.sessions.get(&it.session).is_none_or(|it| !it.clock.has_round_trip())
+        });
+        let saved = Vec::from_iter(heard.chain(unheard.copied()).take(SAVED_SESSIONS));
+        records.put(RECORD, &postcard::to_stdvec(&saved).expect("plain data serializes"));
     }
 
     pub fn note_message(&mut self, now: Nanos, postmark: Postmark, made_after: Option<Nanos>) {
@@ -93,16 +132,15 @@ impl Horizon {
             self.sessions.remove(&silent);
             self.runner_up = self.newest.0;
         }
-        let session = self.sessions.entry(postmark.session).or_insert_with(|| Session {
-            clock: PeerClock::new(now),
-            first_heard: now,
-            newest: LONG_AGO,
-            last_postmark: LONG_AGO,
-            last_turn: LONG_AGO,
+        let Session { clock, .. } = self.sessions.entry(postmark.session).or_insert_with(|| {
+            let saved = self.inherited.iter().find(|it| it.session == postmark.session);
+            let [newest, last_place] =
+                saved.map_or([LONG_AGO; 2], |it| [it.newest, it.last_place].map(reading));
+            Session { clock: PeerClock::new(now), newest, last_place, last_turn: LONG_AGO }
         });
-        let had_round_trip = session.clock.has_round_trip();
-        session.clock.note_message(now, reading(postmark.at), made_after);
-        self.is_saved &= had_round_trip == session.clock.has_round_trip();
+        let known = (clock.has_round_trip(), clock.trip(0) / TICK);
+        clock.note_message(now, reading(postmark.at), made_after);
+        self.is_saved &= known == (clock.has_round_trip(), clock.trip(0) / TICK);
     }
 
     pub fn note_round_trip(&mut self, postmark: Postmark, asked: Nanos) {
@@ -118,12 +156,26 @@ impl Horizon {
         Journey { age, elapsed: journey.waited.saturating_add(span(now - clock.latest(at))), ..journey }
     }
 
-    /// By our clock: about when a packet has reached its gateway, if that can be told.
-    pub fn date(&self, journey: &Journey) -> Option<Nanos> {
-        self.session_of(journey).map(|(at, session)| session.clock.latest(dates(at, journey).0))
+    /// By our clock: the dates by which a packet that was held is judged, and moves the horizon.
+    pub fn dates(&self, journey: &Journey) -> Option<(Nanos, Nanos)> {
+        let ((at, Session { clock, .. }), id) = (self.session_of(journey)?, journey.postmark?.session);
+        let (came, latest) = dates(at, journey);
+        let came = if clock.has_round_trip() { self.if_held(id, clock, came) } else { clock.latest(came) };
+        Some((came, clock.latest(latest)))
     }
 
-    /// By our clock: the latest that its gateway has passed a packet on. It never falls within one session.
+    /// Within how long the furthest gateway answers, as far as any primary has seen.
+    pub fn reach(&self) -> Nanos {
+        let own = self.sessions.values().map(|it| it.clock.reach());
+        own.chain(self.inherited.iter().map(|it| nanos(it.reach))).fold(0, Nanos::max)
+    }
+
+    /// By our clock: the latest that a gateway has made a message.
+    pub fn sent(&self, postmark: Postmark) -> Option<Nanos> {
+        Some(self.sessions.get(&postmark.session)?.clock.latest(reading(postmark.at)))
+    }
+
+    /// The same for a packet's message. It never falls within one session.
     pub fn take_turn(&mut self, journey: &Journey) -> Option<Nanos> {
         let postmark = journey.postmark?;
         let session = self.sessions.get_mut(&postmark.session)?;
@@ -149,23 +201,32 @@ impl Horizon {
         else {
             return Ahead::OnlyOlder;
         };
-        // A gateway passes first copies on in their order.
-        let is_out_of_turn = journey.is_repeat || at < session.last_postmark;
-        let own = if is_out_of_turn { session.newest } else { LONG_AGO };
-        let lead = |by_its_clock: Nanos, by_ours: Nanos| {
-            let inherited = (self.inherited_by(id) - by_its_clock).min(self.inheritance() - by_ours);
-            (own - by_its_clock).max(self.newest_except(id) - by_ours).max(inherited)
+        // A gateway that tells no places still passes first copies on in their order.
+        let is_in_turn =
+            place(at, journey) >= session.last_place && (journey.place.is_some() || !journey.is_repeat);
+        let own = if is_in_turn { LONG_AGO } else { session.newest };
+        let came = dates(at, journey).0;
+        let lead = |by_ours: Nanos| {
+            let saved = self.inherited_by(id).map_or(-LONG_AGO, |it| reading(it.others));
+            let inherited = (saved - came).min(self.inheritance() - by_ours);
+            (own - came).max(self.newest_except(id) - by_ours).max(inherited)
         };
-        let (came, looked) = (dates(at, journey).0, at - nanos(journey.waited));
-        // The length of a path is the network's, as on Linux. But it must not shorten a delay that we have added.
-        let is_held = is_replayed
-            || journey.is_repeat
-            || !journey.doubt.is_zero()
-            || arrived < session.first_heard + TOGETHER;
-        let by_ours = if is_held { session.clock.earliest(came) } else { session.clock.latest(looked) };
-        if (is_held || !journey.is_prompt()) && lead(came, by_ours) > TOGETHER {
+        let clock = &session.clock;
+        let is_held = is_replayed || journey.is_repeat || journey.is_in_doubt();
+        let by_ours = match () {
+            () if is_held => self.if_held(id, clock, came),
+            // A first copy's path is the network's, as on Linux, once that is known to be a path and no standstill.
+            () if clock.was_new(arrived) => {
+                let reach = self.inherited_by(id).map_or(0, |it| nanos(it.reach));
+                (clock.earliest(came) + reach / 2).min(clock.latest(came))
+            }
+            () => clock.latest(came),
+        };
+        // The clocks may have drifted apart since it came. After a long hold, allowing for all of that would leave no margin.
+        let drift = (nanos(journey.elapsed) / DRIFT).min(TOGETHER / 2);
+        if (is_held || clock.was_new(arrived) || !journey.is_prompt()) && lead(by_ours - drift) > TOGETHER {
             Ahead::MuchNewer
-        } else if lead(came, session.clock.earliest(looked)) > 0 {
+        } else if lead(clock.earliest(came)) > 0 {
             Ahead::PerhapsNewer
         } else {
             Ahead::OnlyOlder
@@ -177,7 +238,8 @@ impl Horizon {
         let session = journey.postmark.and_then(|it| Some((it, self.sessions.get_mut(&it.session)?)));
         let Some((postmark, session)) = session else { return self.note_command(now) };
         let (at, latest) = (reading(postmark.at), dates(reading(postmark.at), journey).1);
-        (session.newest, session.last_postmark) = (session.newest.max(latest), session.last_postmark.max(at));
+        session.newest = session.newest.max(latest);
+        session.last_place = session.last_place.max(place(at, journey));
         let by_ours = session.clock.latest(latest).min(now);
         self.advance(by_ours, Some(postmark.session));
     }
@@ -203,13 +265,25 @@ impl Horizon {
     }
 
     /// Earlier primaries' horizon by our clock. Until one of their gateways has spoken, it may be as late as our start.
-    fn inheritance(&self) -> Nanos {
-        let by_ours = |(id, at): &(u64, u64)| Some(self.sessions.get(id)?.clock.latest((*at).into()));
+    pub fn inheritance(&self) -> Nanos {
+        let by_ours = |it: &Saved| Some(self.sessions.get(&it.session)?.clock.latest(reading(it.all)));
         self.inherited.iter().filter_map(by_ours).fold(self.began, Nanos::min)
     }
 
-    fn inherited_by(&self, session: u64) -> Nanos {
-        self.inherited.iter().find(|it| it.0 == session).map_or(-LONG_AGO, |it| it.1.into())
+    fn inherited_by(&self, session: u64) -> Option<&Saved> {
+        self.inherited.iter().find(|it| it.session == session)
+    }
+
+    fn trip(&self, session: u64, clock: &PeerClock) -> Nanos {
+        clock.trip(self.inherited_by(session).map_or(0, |it| nanos(it.trip)))
+    }
+
+    /// By our clock: the date of a packet that came no earlier than `came` by its gateway's, and that we have delayed.
+    ///
+    /// The length of a path must not shorten that delay. Half of a round trip after the earliest bound is exact if both
+    /// ways are alike. If the way here is the longer, it is late by less than that way, which is the network's delay.
+    fn if_held(&self, session: u64, clock: &PeerClock, came: Nanos) -> Nanos {
+        (clock.earliest(came) + self.trip(session, clock) / 2).min(clock.latest(came))
     }
 
     /// With the packet's postmark.
@@ -220,10 +294,14 @@ impl Horizon {
 
 /// By its gateway's clock: the earliest and the latest date of a packet that was passed on `at`.
 fn dates(at: Nanos, journey: &Journey) -> (Nanos, Nanos) {
-    let is_fresh = !journey.is_repeat && journey.doubt.is_zero();
-    let came = if is_fresh { at } else { at - nanos(journey.waited) };
-    (
-        came,
-        if sabotage::is(Bug::FrozenInputCountsAsEarly) { came } else { at.min(came + nanos(journey.doubt)) },
-    )
+    let came = at - nanos(journey.waited);
+    if journey.is_in_doubt() && sabotage::is(Bug::FrozenInputCountsAsEarly) {
+        return (came, came);
+    }
+    (came, if journey.is_repeat { at.min(came + nanos(journey.doubt)) } else { at })
+}
+
+/// The latest that its place can be.
+fn place(at: Nanos, journey: &Journey) -> Nanos {
+    journey.place.map_or(at + TICK, reading)
 }

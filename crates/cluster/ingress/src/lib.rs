@@ -13,6 +13,7 @@ mod clock;
 mod compat;
 mod holds;
 mod horizon;
+mod order;
 mod probes;
 mod replay;
 mod steps;
@@ -40,6 +41,8 @@ use self::time::{LONG_AGO, Nanos, moment, nanos, reading, span};
 const LONGEST_DELAY: Nanos = nanos(LONGEST_LEASE) + nanos(Journey::PROMPT_WITHIN);
 /// A packet that seems this much older than an epoch may have come after it: input gathers before the program gets it.
 const IN_FLIGHT: Nanos = 2 * nanos(Journey::PROMPT_WITHIN);
+/// Input that is newer by no more than this can go first, and make nothing stale.
+const HARMLESS: Nanos = nanos(Journey::PROMPT_WITHIN) / 2;
 /// Steps and delays end once so much has come behind a replay.
 const MAX_WAITING: usize = 1 << 16;
 const MAX_COMMANDS: usize = 256;
@@ -57,6 +60,10 @@ pub enum Event<C> {
     },
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly all are packets, and a box would cost each an allocation"
+)]
 enum Input<C> {
     /// The journey is as of its arrival here.
     Packet(Bytes, Option<Headers>, Journey),
@@ -66,6 +73,8 @@ enum Input<C> {
 struct Entry<C> {
     input: Input<C>,
     arrived: Nanos,
+    /// When its gateway passed it on. For a reset, it is no earlier than for the entry ahead.
+    sent: Nanos,
     /// The queue is sorted by this. It is [`LONG_AGO`] for what is never delayed.
     turn: Nanos,
     is_replayed: bool,
@@ -73,8 +82,22 @@ struct Entry<C> {
 }
 
 impl<C> Entry<C> {
+    fn new(input: Input<C>, arrived: Nanos, sent: Nanos, turn: Nanos) -> Self {
+        Self { input, arrived, sent, turn, is_replayed: false, ends_step: false }
+    }
+
     fn headers(&self) -> Option<&Headers> {
         if let Input::Packet(_, headers, _) = &self.input { headers.as_ref() } else { None }
+    }
+
+    fn journey(&self) -> Option<&Journey> {
+        if let Input::Packet(.., journey) = &self.input { Some(journey) } else { None }
+    }
+
+    /// The earliest and the latest that it can have come, which differ much if its gateway has stood still.
+    fn dates(&self, horizon: &Horizon) -> (Nanos, Nanos) {
+        let came = self.arrived - self.journey().map_or(0, |it| nanos(it.elapsed));
+        self.journey().and_then(|it| horizon.dates(it)).unwrap_or((came, came))
     }
 }
 
@@ -87,9 +110,13 @@ pub struct Ingress<C> {
     behind_replay: usize,
     horizon: Horizon,
     holds: Holds,
-    /// Until anything has gone in: when the last epoch was cut.
-    restored_from: Option<Nanos>,
+    /// When the last epoch of an earlier primary was cut, and whether anything has gone in since.
+    restored_from: Nanos,
+    has_begun: bool,
     last_input: Nanos,
+    /// The last message, and when it was sent, if more lie behind it. What a backup has passed on may be much newer.
+    last_read: Option<Postmark>,
+    unread_since: Option<Nanos>,
     /// By session: the postmark of the last datagram that has gone in.
     datagrams: BTreeMap<u64, Moment>,
     replay: Option<ReplayWait>,
@@ -113,17 +140,21 @@ impl<C> Ingress<C> {
         holds.note(now, false);
         let (now, epoch_age) = (holds.last_turn, nanos(epoch_age));
         holds.forget_before(now - epoch_age);
-        let mut replay = ReplayWait::new(now, gateways.clone(), holds.since(now - LONGEST_WAIT), None);
+        let (horizon, pause) = (Horizon::load(reading(began), records), holds.since(now - LONGEST_WAIT));
+        let mut replay = ReplayWait::new(now, gateways.clone(), pause, horizon.reach(), None);
         replay.heard = (1..BRIEF).contains(&epoch_age).then(BTreeSet::new);
         Self {
             gateways,
             queue: VecDeque::new(),
             commands: 0,
             behind_replay: 0,
-            horizon: Horizon::load(reading(began), records),
+            horizon,
             holds,
-            restored_from: Some(now - epoch_age),
+            restored_from: now - epoch_age,
+            has_begun: false,
             last_input: now,
+            last_read: None,
+            unread_since: None,
             datagrams: BTreeMap::new(),
             replay: Some(replay),
             backlog: Backlog::default(),
@@ -154,7 +185,13 @@ impl<C> Ingress<C> {
     ) {
         let now = self.read(now);
         self.horizon.note_message(now, postmark, made_after.map(reading));
-        self.replay.iter_mut().flat_map(|it| &mut it.heard).for_each(|heard| _ = heard.insert(gateway));
+        self.replay.iter_mut().for_each(|it| it.note_message(gateway));
+        self.last_read = Some(postmark);
+    }
+
+    /// Whether more messages lie behind the last one, in the socket from which it was read.
+    pub fn note_unread(&mut self, has_more: bool) {
+        self.unread_since = self.last_read.filter(|_| has_more).and_then(|it| self.horizon.sent(it));
     }
 
     /// A gateway's way here has failed, and the newest packet that it keeps is so old. If there has been no input from
@@ -194,18 +231,21 @@ impl<C> Ingress<C> {
         }
         let (headers, mut journey) = (Headers::of(&packet), self.horizon.complete(now, journey));
         journey.is_stale = self.is_too_old(now, &journey);
+        let turn = self.horizon.take_turn(&journey).unwrap_or(now);
+        let sent = journey.postmark.and_then(|it| self.horizon.sent(it)).unwrap_or(now);
+        let (index, turn) = match headers.filter(|_| !self.is_gathering()) {
+            Some(headers) => self.find_place(now, &headers, turn, sent),
+            None => (self.queue.len(), turn),
+        };
         if let Some(replay) = self.replay.as_mut().filter(|it| !it.is_open) {
             replay.bytes += packet.len() + size_of::<Entry<C>>();
         } else if headers.is_some_and(|it| self.backlog.note(now, &it, &journey)) {
-            self.steps.plan(now, self.queue.back_mut().map(|it| &mut it.ends_step));
+            self.steps.plan(now, index.checked_sub(1).map(|before| &mut self.queue[before].ends_step));
         }
-        let turn = self.horizon.take_turn(&journey).unwrap_or(now);
-        let place = match headers.filter(|_| self.is_delaying(now) && !self.is_gathering()) {
-            Some(headers) if self.probes.may_be_answer(&headers) => Some(LONG_AGO),
-            // A reset must not pass its connection's bytes, whatever gateway has brought those.
-            headers => headers.filter(|it| it.tcp.is_none_or(|it| !it.reset)).map(|_| turn),
-        };
-        self.insert(now, Input::Packet(packet, headers, journey), turn, place);
+        if let (Some(Headers { tcp: None, .. }), Some(postmark)) = (headers, journey.postmark) {
+            self.datagrams.entry(postmark.session).or_default();
+        }
+        self.insert(index, Entry::new(Input::Packet(packet, headers, journey), now, sent, turn));
     }
 
     /// Gives the command back if too many are waiting.
@@ -215,7 +255,7 @@ impl<C> Ingress<C> {
         }
         let now = self.read(now);
         self.commands += 1;
-        self.insert(now, Input::Command(command), now, None);
+        self.insert(self.queue.len(), Entry::new(Input::Command(command), now, now, now));
         Ok(())
     }
 
@@ -235,6 +275,10 @@ impl<C> Ingress<C> {
             self.steps.cut_short(now);
         }
         self.next_due(now).filter(|due| *due <= now)?;
+        if self.replay.is_some() && self.may_overtake_replay(self.queue.front()?) {
+            self.replay.iter_mut().for_each(ReplayWait::close);
+            return None;
+        }
         let entry = self.queue.pop_front()?;
         Some(self.let_in(now, entry))
     }
@@ -247,7 +291,7 @@ impl<C> Ingress<C> {
 
     /// A successor would take a cut during a replay for the end of the hold.
     pub fn may_cut(&self) -> bool {
-        !self.is_gathering() && !self.steps.are_under_way()
+        self.replay.as_ref().is_none_or(|it| it.is_open || it.was_open) && !self.steps.are_under_way()
     }
 
     /// A stop must wait meanwhile, or the program would never see what clients had sent.
@@ -306,34 +350,61 @@ impl<C> Ingress<C> {
         let now = self.holds.last_turn;
         let pause = deaf_since.map_or(self.holds.since(now - LONGEST_WAIT), |since| now - since);
         let bytes = self.replay.take().filter(|it| !it.is_open).map_or(0, |it| it.bytes);
-        self.replay.insert(ReplayWait::new(now, self.gateways.clone(), pause, deaf_since)).bytes = bytes;
+        let replay = ReplayWait::new(now, self.gateways.clone(), pause, self.horizon.reach(), deaf_since);
+        self.replay.insert(replay).bytes = bytes;
+    }
+
+    /// Whether it could make a request stale that a gateway has yet to replay. That came after the last input went in.
+    fn may_overtake_replay(&self, entry: &Entry<C>) -> bool {
+        let last_input = self.horizon.inheritance().min(self.restored_from);
+        entry.headers().is_none_or(is_request)
+            && entry.dates(&self.horizon).1 > last_input + HARMLESS - self.horizon.reach()
     }
 
     /// A packet ages from its arrival at a gateway, but only while the service could answer anyone.
     fn is_too_old(&self, now: Nanos, journey: &Journey) -> bool {
         let came = now - nanos(journey.elapsed);
         // A primary that had it and cut no epoch was not idle, but stuck.
-        let was_stuck =
-            || journey.was_delivered && self.restored_from.is_some_and(|cut| came + IN_FLIGHT >= cut);
+        let was_stuck = || journey.was_delivered && !self.has_begun && came + IN_FLIGHT >= self.restored_from;
         journey.elapsed > Journey::STALE_AFTER
             && span(now - came - self.holds.since(came)) > Journey::STALE_AFTER
             && !was_stuck()
     }
 
-    /// Puts it last, unless it has a `place` of its own.
-    fn insert(&mut self, now: Nanos, input: Input<C>, turn: Nanos, place: Option<Nanos>) {
-        if let Input::Packet(_, Some(Headers { tcp: None, .. }), Journey { postmark: Some(it), .. }) = input {
-            self.datagrams.entry(it.session).or_default();
+    /// Where in the queue a packet goes, and with which turn. That is usually last.
+    fn find_place(&self, now: Nanos, headers: &Headers, turn: Nanos, sent: Nanos) -> (usize, Nanos) {
+        let is_reset = headers.tcp.is_some_and(|it| it.reset);
+        if self.is_delaying(now) && (!is_reset || self.probes.may_be_answer(headers)) {
+            let turn = if self.probes.may_be_answer(headers) { LONG_AGO } else { turn };
+            return (self.queue.partition_point(|it| it.turn <= turn), turn);
         }
-        let turn = place.unwrap_or(self.queue.back().map_or(turn, |last| last.turn.max(turn)));
-        let index = place.map_or(self.queue.len(), |_| self.queue.partition_point(|it| it.turn <= turn));
-        self.queue.insert(index, Entry { input, arrived: now, turn, is_replayed: false, ends_step: false });
+        // After a standstill, what backups have passed on is read before the socket, though it may be much newer.
+        // But a reset must not pass its connection's bytes, whatever gateway has brought those.
+        let is_own =
+            |it: &Entry<C>| it.headers().is_some_and(|it| it.inbound_flow() == headers.inbound_flow());
+        let passed =
+            self.queue.iter().rev().take_while(|it| it.sent > sent + HARMLESS && !(is_reset && is_own(it)));
+        (self.queue.len() - passed.count(), turn)
+    }
+
+    fn insert(&mut self, index: usize, mut entry: Entry<C>) {
+        if let Some(before) = index.checked_sub(1).map(|it| &self.queue[it]) {
+            let is_reset = entry.headers().and_then(|it| it.tcp).is_some_and(|it| it.reset);
+            entry.sent = if is_reset { entry.sent.max(before.sent) } else { entry.sent };
+            entry.turn = entry.turn.max(before.turn);
+        }
+        entry.turn = self.queue.get(index).map_or(entry.turn, |next| entry.turn.min(next.turn));
+        self.queue.insert(index, entry);
         self.behind_replay += 1;
     }
 
     /// When the first entry may go in, unless that depends on more than time.
     fn next_due(&self, now: Nanos) -> Option<Nanos> {
         let first = self.queue.front().filter(|_| !self.is_gathering() && !self.steps.bar_input())?;
+        if self.unread_since.is_some_and(|it| first.sent > it + HARMLESS) && self.behind_replay <= MAX_WAITING
+        {
+            return None;
+        }
         let is_delayed = self.behind_replay <= MAX_WAITING && self.is_delaying(now);
         Some(if is_delayed { self.delay.due(first.turn, self.wanted_delay(now)) } else { now })
     }
@@ -341,54 +412,20 @@ impl<C> Ingress<C> {
     /// Sorts the queue by when its requests reached the gateways, and divides it into steps.
     fn arrange_replay(&mut self, now: Nanos) {
         self.holds.forget_before(now);
-        (self.restored_from, self.behind_replay) = (None, 0);
+        (self.has_begun, self.behind_replay) = (true, 0);
         self.steps.restart();
-        // The earliest and the latest that it can have come, which differ if its gateway has stood still.
-        let dates = |entry: &Entry<C>| match &entry.input {
-            Input::Packet(.., journey) => {
-                let came = self.horizon.date(journey).unwrap_or(entry.arrived - nanos(journey.elapsed));
-                (came, came + nanos(journey.doubt))
-            }
-            Input::Command(_) => (entry.arrived, entry.arrived),
-        };
-        let segments = || self.queue.iter().filter_map(|it| Some((it, it.headers()?, it.headers()?.tcp?)));
-        let ends = segments().filter(|(.., segment)| segment.reset || segment.fin);
-        let hung_up = BTreeSet::from_iter(ends.map(|(_, headers, _)| headers.inbound_flow()));
+        let segments = self.queue.iter().filter_map(|it| Some((it.headers()?, it.headers()?.tcp?)));
+        let ends = segments.filter(|(_, segment)| segment.reset || segment.fin);
+        let hung_up = BTreeSet::from_iter(ends.map(|(headers, _)| headers.inbound_flow()));
         let is_abandoned = |it: &Headers| it.tcp.is_some() && hung_up.contains(&it.inbound_flow());
-        // A request in doubt makes stale all that may be older. So it goes after those whose clients can't be asked.
-        let last_requests = segments().filter(|(_, it, _)| is_request(it) && is_abandoned(it));
-        let sure_dates = last_requests.map(|it| dates(it.0)).filter(|(came, latest)| came == latest);
-        let after_last_requests = sure_dates.map(|(came, _)| came + 1).max().unwrap_or(LONG_AGO);
-
-        // TCP puts a connection's bytes in order. An ACK goes ahead of those that follow it, and a reset only ahead of a SYN.
-        let mut later = BTreeMap::new();
-        for entry in self.queue.iter_mut().rev() {
-            (entry.is_replayed, entry.ends_step) = (true, false);
-            let (came, latest) = dates(entry);
-            let Some(headers) = entry.headers().copied() else {
-                entry.turn = latest;
-                continue;
-            };
-            let is_repeat = matches!(entry.input, Input::Packet(.., Journey { is_repeat: true, .. }));
-            let (any, syn) = later.entry(headers.inbound_flow()).or_insert((-LONG_AGO, -LONG_AGO));
-            entry.turn = match headers.tcp {
-                Some(segment) if segment.reset => *syn,
-                _ if !headers.matters() => *any,
-                // First copies must keep their gateway's order, which is all that vouches for them.
-                _ if is_repeat && !is_abandoned(&headers) => latest,
-                _ => after_last_requests.clamp(came, latest),
-            };
-            *any = entry.turn.min(*any);
-            *syn = if headers.tcp.is_some_and(|it| it.opens()) { entry.turn } else { *syn };
-        }
-        self.queue.make_contiguous().sort_by_key(|it| it.turn);
+        order::sort(self.queue.make_contiguous(), &self.horizon, is_abandoned);
 
         // The date of the oldest abandoned request in the step.
         let mut abandoned: Option<Nanos> = None;
         for index in 0..self.queue.len() {
             let entry = &mut self.queue[index];
-            entry.turn = LONG_AGO;
-            let ((came, latest), headers) = (dates(entry), entry.headers().copied());
+            (entry.sent, entry.turn, entry.is_replayed, entry.ends_step) = (LONG_AGO, LONG_AGO, true, false);
+            let ((came, latest), headers) = (entry.dates(&self.horizon), entry.headers().copied());
             if headers.is_some_and(|it| !is_request(&it)) {
                 continue;
             }

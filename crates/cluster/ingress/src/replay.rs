@@ -3,8 +3,8 @@
 //! Input then goes in as it came to the gateways, so that none of it is overtaken. That saves probes, and the requests
 //! of clients that can no longer answer one. No order depends on this wait.
 //!
-//! After a brief hold, input goes on once the gateways that were in use have answered. Only stops and updates wait for
-//! any that may be dead.
+//! After a brief hold, the oldest input goes in once the gateways that were in use have answered: so much as can't
+//! overtake what any other may still bring. So a dead gateway delays only the requests that have waited least.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,6 +36,8 @@ pub(crate) struct ReplayWait {
     /// When input is to go on, though some are still awaited.
     opens: Option<Nanos>,
     pub is_open: bool,
+    /// Whether it has been open, and has closed again.
+    pub was_open: bool,
     has_asked: bool,
     next_ask: Nanos,
     unasked: Vec<GatewayId>,
@@ -44,7 +46,14 @@ pub(crate) struct ReplayWait {
 }
 
 impl ReplayWait {
-    pub fn new(now: Nanos, awaited: BTreeSet<GatewayId>, pause: Nanos, deaf_since: Option<Nanos>) -> Self {
+    /// It follows a `pause`, and the furthest gateway's answer takes as long as `reach`.
+    pub fn new(
+        now: Nanos,
+        awaited: BTreeSet<GatewayId>,
+        pause: Nanos,
+        reach: Nanos,
+        deaf_since: Option<Nanos>,
+    ) -> Self {
         Self {
             number: moment(now).0,
             awaited,
@@ -52,10 +61,11 @@ impl ReplayWait {
             heard: None,
             opens: None,
             is_open: false,
+            was_open: false,
             has_asked: false,
             next_ask: now,
             unasked: Vec::new(),
-            until: now + pause.clamp(SHORTEST_WAIT, LONGEST_WAIT),
+            until: now + pause.max(reach + SHORTEST_WAIT).min(LONGEST_WAIT),
             bytes: 0,
         }
     }
@@ -76,6 +86,14 @@ impl ReplayWait {
         self.unasked.pop().map(|gateway| (gateway, OutboundBody::Replay { number: self.number, within }))
     }
 
+    pub fn note_message(&mut self, gateway: GatewayId) {
+        self.heard.iter_mut().for_each(|heard| _ = heard.insert(gateway));
+        // Its input is to be merged with what still waits.
+        if self.is_open && self.awaited.contains(&gateway) {
+            self.close();
+        }
+    }
+
     pub fn note_answer(&mut self, gateway: GatewayId) {
         self.awaited.remove(&gateway);
     }
@@ -92,7 +110,12 @@ impl ReplayWait {
         self.awaited.is_empty() || now >= self.until || self.bytes > MAX_BYTES
     }
 
-    /// Returns true once, when what has gathered is to go in.
+    /// The rest of the input waits for all gateways.
+    pub fn close(&mut self) {
+        (self.is_open, self.was_open, self.heard) = (false, true, None);
+    }
+
+    /// Returns true when what has gathered is to begin going in.
     pub fn open(&mut self, now: Nanos) -> bool {
         let is_due = self.opens.take_if(|at| now >= *at).is_some() || self.is_over(now);
         is_due && !std::mem::replace(&mut self.is_open, true)

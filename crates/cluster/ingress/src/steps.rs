@@ -49,7 +49,7 @@ impl Backlog {
             *self = Self::default();
         }
         // Steps keep ACKs back, and so draw repeats. If those counted as a backlog, steps would breed steps.
-        let is_drawn = journey.is_repeat && journey.doubt.is_zero() && !sabotage::is(Bug::StepsBreedSteps);
+        let is_drawn = journey.is_repeat && !journey.is_in_doubt() && !sabotage::is(Bug::StepsBreedSteps);
         let is_late = !journey.is_prompt() && !is_drawn;
         if self.last.is_none() && !is_late {
             return false;
@@ -103,7 +103,8 @@ impl Steps {
 
     /// The queue is about to be divided anew.
     pub fn restart(&mut self) {
-        *self = Self { rested: self.rested, ..Self::default() };
+        // The program may still be at work on a step that has gone in.
+        (self.left, self.limit) = (0, self.share_ends.and(self.limit));
     }
 
     pub fn note_cut(&mut self) {

@@ -107,7 +107,9 @@ fn take_input(host: &mut impl Host) -> Result<()> {
         }
         primary.budget.note_intake(arrived);
     }
-    host.act()
+    host.act()?;
+    host.parts().primary.into_iter().for_each(|it| it.ingress.note_unread(has_more));
+    Ok(())
 }
 
 fn let_input_in(host: &mut impl Host) -> Result<()> {

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gateway::{Backlog, Gateway, Service, Standstills, Update};
+use gateway::{Backlog, Gateway, Service, Update};
 use rand::Rng;
 use records::{Record, RecordState, Table};
 use state::{Journey, Moment};
@@ -25,6 +25,9 @@ pub const GATEWAYS: usize = 2;
 const CLIENT_LATENCY: Duration = Duration::from_micros(100);
 /// How long a shared pair's router takes to notice that a gateway has stopped.
 const REROUTE: Duration = Duration::from_millis(700);
+
+/// No connection of a run brings so many bytes.
+const LONGEST_STREAM: u32 = 1 << 20;
 
 /// One of the host's queues, and what the gateway's own code knows of the age of its contents.
 struct Queue<T> {
@@ -55,21 +58,18 @@ impl<T> Queue<T> {
 struct Thread {
     device: Queue<Bytes>,
     tunnel: Queue<Datagram>,
-    standstills: Standstills,
     /// When an idle thread takes its next turn. `None` while it stands still.
     next_look: Option<Moment>,
 }
 
 impl Thread {
     fn new(now: Moment) -> Self {
-        let (standstills, next_look) = (Standstills::new(now), Some(now));
-        Self { device: Queue::new(now), tunnel: Queue::new(now), standstills, next_look }
+        Self { device: Queue::new(now), tunnel: Queue::new(now), next_look: Some(now) }
     }
 
     /// Takes the turns in which it would have found nothing, so that they need no events.
     fn idle_until(&mut self, now: Moment) {
         while let Some(at) = self.next_look.filter(|at| *at < now) {
-            self.standstills.note_running(at);
             self.device.backlog.note_read(at, 0, true);
             self.tunnel.backlog.note_read(at, 0, true);
             self.next_look = Some(at + Journey::LOOK_EVERY);
@@ -94,8 +94,8 @@ pub struct Edge {
     pub is_disk_full: bool,
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
-    /// The most that it has let out an acknowledgement of, for each client.
-    acknowledged: BTreeMap<SocketAddrV4, TcpSeqNumber>,
+    /// The most that it has let out an acknowledgement of, for each connection that a client has had from that port.
+    acknowledged: BTreeMap<SocketAddrV4, Vec<TcpSeqNumber>>,
     /// The latest commit that it has been asked to record since then.
     pub told: Position,
     /// That, when it last had a question from each machine.
@@ -221,7 +221,14 @@ impl World {
         if self.edges[index].gateway.is_some() {
             self.trace(format_args!("g{index} gets {}", packets::Shown(&packet)));
             let way = self.network.way_from(index);
-            packets::requests_in(&packet).for_each(|it| self.requests.note_reached(it, self.now, index, way));
+            let headers = Headers::of(&packet).expect("clients make sound packets");
+            for request in packets::requests_in(&packet) {
+                self.requests.note_reached(request, self.now, index, way);
+                self.requests.note_source(request, headers.source);
+            }
+            if headers.tcp.is_some_and(|it| it.reset) {
+                self.requests.note_reset(self.now, headers.source, way);
+            }
             self.edges[index].thread.device.push(packet);
             self.drive_gateway(index, |_, _| {});
         }
@@ -286,7 +293,6 @@ impl World {
         }
         let (clock, now) = (*clock, clock.read(self.now));
         thread.idle_until(now);
-        thread.standstills.note_running(now);
         thread.next_look = Some(now + Journey::LOOK_EVERY);
         let ((datagrams, since), (packets, came)) = (thread.tunnel.read(now), thread.device.read(now));
         datagrams.into_iter().for_each(|it| self.read_tunnel(index, now, since, it));
@@ -297,9 +303,8 @@ impl World {
         while let Some(packet) = gateway.admit(now) {
             self.let_out(index, packet);
         }
-        while let Some((to, mut message)) = gateway.poll_tunnel() {
+        while let Some((to, message)) = gateway.poll_tunnel() {
             let SocketAddr::V4(to) = to else { unreachable!("machines have IPv4 addresses") };
-            self.edges[index].thread.standstills.date(&mut message);
             let mut bytes = Vec::new();
             message.encode(&mut bytes);
             self.transmit(message.service, MACHINES + index, to.ip().octets()[3].into(), bytes);
@@ -315,11 +320,15 @@ impl World {
         };
         self.trace(format_args!("g{index} lets out {}", packets::Shown(&packet)));
         let (edge, ack) = (&mut self.edges[index], headers.tcp.and_then(|it| it.ack));
-        let is_news = ack.filter(|ack| edge.acknowledged.get(&headers.destination).is_none_or(|it| ack > it));
+        let connections = edge.acknowledged.entry(headers.destination).or_default();
+        let is_near =
+            |ack: TcpSeqNumber, it: TcpSeqNumber| ack.0.wrapping_sub(it.0).unsigned_abs() < LONGEST_STREAM;
+        let is_news = ack.filter(|ack| !connections.iter().any(|it| is_near(*ack, *it) && ack <= it));
         if let Some(epoch) = packets::epoch_of(&packet) {
-            let is_handshake = headers.tcp.is_some_and(|it| it.syn);
-            edge.acknowledged
-                .extend(is_news.or(ack.filter(|_| is_handshake)).map(|it| (headers.destination, it)));
+            if let Some(ack) = is_news {
+                connections.retain(|it| !is_near(ack, *it));
+                connections.push(ack);
+            }
             edge.let_out = edge.let_out.max(epoch);
             self.oracle.check_admission(epoch);
         } else if ack.is_some() {

@@ -17,6 +17,7 @@ mod faults;
 mod files;
 mod groups;
 mod host;
+mod last_requests;
 mod lives;
 mod machine;
 mod network;
@@ -63,8 +64,10 @@ pub struct Options {
     pub troubles_files: bool,
     /// Storms also bring machines that lose most of their CPU.
     pub slows_cores: bool,
-    /// Without this, only the primaries of odd seeds send pulses, and with it only those of even ones.
-    pub swaps_pulses: bool,
+    /// Each episode of `old-bytes` is a busy primary's, beside near gateways and a crowd of impatient clients.
+    // Makes a run in which steps could breed steps about 50 times likelier. Off because no other episode is then
+    // played. Only the test of that guard turns it on. See journal/bug-lost-last-requests.md.
+    pub tries_crowds: bool,
     pub mix: Mix,
     pub replicas: Replicas,
 }
@@ -78,8 +81,9 @@ pub struct Summary {
     pub recoveries: u64,
     /// Replicas that `reconcile` has chosen to move.
     pub moves: u64,
-    /// Requests that were sent together with a reset during a fault of a node, and carried out.
+    /// Requests that were sent together with a reset during a fault, and carried out. Some had lain in a frozen gateway.
     pub last_requests: u64,
+    pub frozen_last_requests: u64,
     /// The stages of the program's life at which a primary was made to fail.
     pub failed_stages: BTreeSet<&'static str>,
     /// Processes that kept the vote of the one before them.

@@ -15,7 +15,7 @@ use crate::faults::{Fault, isolation};
 use crate::machine::MACHINES;
 use crate::oracle::EpochId;
 use crate::program::{Release, Step};
-use crate::scenario::LOOK;
+use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::{Event, World};
 
 const CHANGES: usize = 4;
@@ -145,10 +145,17 @@ impl World {
                 && (change != Change::Crash || matches!(steps.last(), Some(Step::Started(_))));
             is_over.then_some(steps)
         };
+        // The first primary can do nothing while it is struck, and its successor's time begins only at the promotion.
+        let mut struck = Duration::ZERO;
         while self.now
-            < began + CHANGE_LIMIT * (1 + self.summary.promotions - promotions).min(MOST_PRIMARIES) as u32
+            < began
+                + match self.summary.promotions - promotions {
+                    0 => CHANGE_LIMIT + struck.min(STALL_LIMIT),
+                    more => CHANGE_LIMIT * (1 + more).min(MOST_PRIMARIES) as u32,
+                }
         {
             self.run_for(LOOK / 5)?;
+            struck += LOOK / 5 * u32::from(self.now < self.calm_at);
             match is_made(self) {
                 Some(steps) if steps == expected => {
                     self.traps.stages.clear();

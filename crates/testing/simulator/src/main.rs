@@ -76,7 +76,8 @@ fn main() -> ExitCode {
     print_spread("syncs in a row", passed.iter().flat_map(|run| run.syncs_in_a_row.clone()));
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
-        "{} seeds passed, with {} answers, {} promotions, {} copies, {} rallies of a majority and {} recoveries; \
+        "{} seeds passed, with {} answers, {} promotions, {} copies, {} rallies of a majority and {} recoveries, \
+         and {} last requests, {} of them from frozen gateways; \
          {} of them ended in a loss that nothing could notice, and {} with no copy left; {failed} failed",
         passed.len(),
         total(|run| run.answers),
@@ -84,6 +85,8 @@ fn main() -> ExitCode {
         total(|run| run.copies),
         total(|run| run.partial_rallies),
         total(|run| run.recoveries),
+        total(|run| run.last_requests),
+        total(|run| run.frozen_last_requests),
         total(|run| run.ended_in_undetectable_loss.into()),
         total(|run| run.ended_with_no_copy.into()),
     );

@@ -1,7 +1,8 @@
 //! Clients that give requests up and write again, while nodes and gateways stand still or lag.
 //!
 //! A run is a few episodes, each with a fault of a node, of the gateways, or both, and then a usual storm. The order of
-//! input is checked throughout, as [`requests`](crate::requests) says. Last requests and stalls are checked here.
+//! input is checked throughout, as [`requests`](crate::requests) says. Stalls and [last requests](crate::last_requests) are
+//! checked after each episode.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,9 +16,10 @@ use crate::Failure;
 use crate::clients::{MOST_CLIENTS, Manner};
 use crate::edge::GATEWAYS;
 use crate::faults::{Fault, isolation};
+use crate::last_requests::Freezes;
 use crate::machine::MACHINES;
 use crate::program::Temper;
-use crate::requests::{APART, RequestId};
+use crate::requests::APART;
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::World;
 
@@ -30,6 +32,8 @@ const SETTLED_WITHIN: Duration = Duration::from_millis(800);
 const CROWD: Range<usize> = 6..MOST_CLIENTS;
 const BUSY: &str = "primary busy";
 const PAUSED: &str = "primary paused";
+const FROZEN: &str = "gateway frozen";
+const BOTH_FROZEN: &str = "both gateways frozen";
 const ISOLATED: &str = "primary isolated";
 
 /// It begins so long after its episode, and lasts so long.
@@ -41,7 +45,9 @@ impl World {
     }
 
     pub fn meet_impatient_clients(&mut self) -> Result<(), Failure> {
-        let (far, distance) = (self.random.random_range(0..GATEWAYS), self.one_of_millis(&[0, 0, 10, 80]));
+        let (far, distance) =
+            (self.random.random_range(0..GATEWAYS), self.one_of_millis(&[0, 0, 0, 10, 30, 60, 80, 80]));
+        let distance = if self.options.tries_crowds { Duration::ZERO } else { distance };
         self.network.distances[far] = distance;
         let timeout = self.one_of_millis(&[200, 200, 300, 1000]) + 2 * distance;
         for (manner, think_time) in
@@ -66,7 +72,7 @@ impl World {
     }
 
     fn episode(&mut self, timeout: Duration) -> Result<(), Failure> {
-        let kind = self.random.random_range(0..3);
+        let kind = if self.options.tries_crowds { 1 } else { self.random.random_range(0..3) };
         let of_node = (kind != 0).then(|| self.plan_for_node());
         let of_gateways = (kind != 1).then(|| self.plan_for_gateways());
         let name = of_gateways.as_ref().or(of_node.as_ref()).expect("there is one of them").0;
@@ -75,20 +81,29 @@ impl World {
         let has_replay = is_of_node_only && !matches!(name, BUSY | PAUSED);
         let may_poll = has_replay && self.network.distances.iter().all(Duration::is_zero);
         let tempers = [Temper::Prompt, Temper::Restless, Temper::Polling];
-        self.setup.temper =
-            *tempers[..2 + usize::from(may_poll)].choose(&mut self.random).expect("there are choices");
+        let tempers = &tempers[usize::from(self.options.tries_crowds)..2 + usize::from(may_poll)];
+        self.setup.temper = *tempers.choose(&mut self.random).expect("there are choices");
         self.trace(format_args!("EPISODE {name}, temper: {:?}", self.setup.temper));
         // Other input would make old bytes stale, and so hide a rule that fails to.
         let is_crowded = is_of_node_only && name == BUSY && self.setup.temper == Temper::Restless;
         let is_quiet = !is_crowded && self.random.random_bool(0.4);
         let only_one = self.clients.iter().position(|it| matches!(it.manner, Manner::Impatient(_)));
+        // And it would excuse the loss of a frozen gateway's last requests.
+        let is_parting = !is_crowded && !is_quiet && self.random.random_bool(0.3);
         for (index, client) in self.clients.iter_mut().enumerate() {
-            client.is_quiet =
-                if CROWD.contains(&index) { !is_crowded } else { is_quiet && Some(index) != only_one };
+            let is_left_out =
+                (is_quiet || is_parting && client.manner != Manner::Parting) && Some(index) != only_one;
+            client.is_quiet = if CROWD.contains(&index) { !is_crowded } else { is_left_out };
         }
         self.run_for(3 * LOOK)?;
         self.last_requests.clear();
-        self.play_out(of_node.into_iter().chain(of_gateways).flat_map(|(_, faults)| faults).collect())?;
+        let faults = Vec::from_iter(of_node.into_iter().chain(of_gateways).flat_map(|(_, faults)| faults));
+        let freezes: Freezes = std::array::from_fn(|gateway| {
+            let freeze =
+                faults.iter().find(|it| matches!(it.1, Fault::Pause(host) if host == MACHINES + gateway));
+            freeze.map(|&(delay, _, length)| self.now + delay..self.now + delay + length)
+        });
+        self.play_out(faults)?;
 
         let (repaired, last_requests) = (self.now, std::mem::take(&mut self.last_requests));
         if self.lost_a_gateway {
@@ -101,27 +116,22 @@ impl World {
         }
         let stall = self.check_stalls(name)?;
         self.summary.stalls.push((name, stall));
-        // Beside a far gateway nobody can tell which of two requests has come first, and the other one wins. And input
-        // waits there for the answers to probes, which can take longer than these clients do to give up.
-        if is_of_node_only && self.network.distances.iter().all(|it| 2 * *it < APART / 2) {
-            if name == BUSY && last_abort(self) > repaired + SETTLED_WITHIN + timeout {
-                return Err(self.failure("clients went on timing out after a replay's steps were over"));
-            }
-            self.check_last_requests(&last_requests, name)?;
+        // Beside a far gateway input waits for the answers to probes, which can take longer than these clients do to give up.
+        let is_near = self.network.distances.iter().all(|it| 2 * *it < APART / 2);
+        if name == BUSY && is_near && last_abort(self) > repaired + SETTLED_WITHIN + timeout {
+            return Err(self.failure("clients went on timing out after a replay's steps were over"));
         }
         (0..).zip(&mut self.clients).for_each(|(index, it)| it.is_quiet = CROWD.contains(&index));
         self.setup.temper = Temper::Prompt;
-        self.await_protection()
+        self.await_protection()?;
+        // The other faults of a gateway lose packets, as a link does.
+        if is_of_node_only || matches!(name, FROZEN | BOTH_FROZEN) {
+            self.check_last_requests(&last_requests, &freezes, name)?;
+        }
+        Ok(())
     }
 
-    fn check_last_requests(&mut self, last_requests: &[RequestId], cause: &str) -> Result<(), Failure> {
-        self.summary.last_requests += last_requests.len() as u64;
-        let carried_out = BTreeSet::from_iter(self.oracle.carried_out());
-        let lost = last_requests.iter().find(|it| !carried_out.contains(it));
-        lost.map_or(Ok(()), |it| Err(self.failure(&format!("last request {} was lost after {cause}", it.0))))
-    }
-
-    fn play_out(&mut self, mut faults: Vec<Planned>) -> Result<(), Failure> {
+    pub fn play_out(&mut self, mut faults: Vec<Planned>) -> Result<(), Failure> {
         let began = self.now;
         faults.sort_by_key(|(delay, ..)| *delay);
         for (delay, fault, length) in faults {
@@ -136,7 +146,7 @@ impl World {
         (self.up_to(3 * LOOK), length + self.up_to(2 * LOOK))
     }
 
-    fn plan_for_node(&mut self) -> (&'static str, Vec<Planned>) {
+    pub fn plan_for_node(&mut self) -> (&'static str, Vec<Planned>) {
         let members = self.members();
         let primary = self.primary().unwrap_or(members[0]);
         let backups = members.iter().filter(|it| **it != primary);
@@ -150,6 +160,7 @@ impl World {
             ("primary drained", vec![Fault::Drain(primary)]),
             ("backups paused", backups.map(|it| Fault::Pause(*it)).collect()),
         ];
+        let choices = if self.options.tries_crowds { &choices[..1] } else { &choices };
         let ((name, faults), (delay, length)) =
             (choices.choose(&mut self.random).expect("there are choices").clone(), self.draw_span());
         // A cut that is too brief for a failover only loses packets, as a link does.
@@ -161,11 +172,11 @@ impl World {
         let (gateway, (delay, length)) = (self.random.random_range(0..GATEWAYS), self.draw_span());
         let one = |fault| vec![(delay, fault, length)];
         match self.random.random_range(0..7) {
-            0 | 1 => ("gateway frozen", one(Fault::Pause(MACHINES + gateway))),
+            0 | 1 => (FROZEN, one(Fault::Pause(MACHINES + gateway))),
             2 | 3 => {
                 let mut freeze =
                     |host| (delay + self.up_to(LOOK / 2), Fault::Pause(host), length + self.up_to(LOOK / 2));
-                ("both gateways frozen", (MACHINES..MACHINES + GATEWAYS).map(&mut freeze).collect())
+                (BOTH_FROZEN, (MACHINES..MACHINES + GATEWAYS).map(&mut freeze).collect())
             }
             4 => ("gateway cut off", one(isolation(MACHINES + gateway, true, true))),
             5 => ("gateway killed", one(Fault::KillGateway(gateway))),

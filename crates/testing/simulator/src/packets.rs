@@ -70,6 +70,7 @@ impl fmt::Display for Shown<'_> {
         let flags = [(segment.syn, " SYN"), (segment.fin, " FIN"), (segment.reset, " RST")];
         write!(out, "{} > {}", headers.source, headers.destination)?;
         flags.iter().filter(|it| it.0).try_for_each(|it| out.write_str(it.1))?;
+        segment.ack.iter().try_for_each(|ack| write!(out, " ack {ack}"))?;
         let step = if headers.source == SERVICE { ANSWER / REQUEST } else { 1 };
         requests_in(self.0).step_by(step).try_for_each(|it| write!(out, " #{}", it.0))
     }

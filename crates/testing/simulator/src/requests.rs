@@ -3,6 +3,7 @@
 //! Our machines never put an aborted request behind one that reached a gateway over [`APART`] later. The network may,
 //! by as much as it has delayed the first more than the second.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use state::Moment;
@@ -21,6 +22,9 @@ struct Request {
     /// For each gateway, when the last copy reached it.
     last_copies: [Option<Moment>; GATEWAYS],
     aborted: Option<Moment>,
+    /// Where its first copy came from, and whether a reset from there has taken a shorter path and arrived first.
+    source: Option<SocketAddrV4>,
+    is_passed_by_reset: bool,
 }
 
 /// Messages from gateways that the network has delayed by more than a usual hop.
@@ -38,7 +42,8 @@ pub struct Requests {
 
 impl Requests {
     pub fn add(&mut self, now: Moment) -> RequestId {
-        self.all.push(Request { sent: now, first_copy: None, last_copies: [None; GATEWAYS], aborted: None });
+        let (first_copy, last_copies, aborted, source, is_passed_by_reset) = Default::default();
+        self.all.push(Request { sent: now, first_copy, last_copies, aborted, source, is_passed_by_reset });
         RequestId(self.all.len() as u32 - 1)
     }
 
@@ -46,6 +51,32 @@ impl Requests {
         let request = &mut self.all[id as usize];
         request.first_copy.get_or_insert((now, way));
         request.last_copies[gateway] = Some(now);
+    }
+
+    pub fn note_source(&mut self, RequestId(id): RequestId, source: SocketAddrV4) {
+        self.all[id as usize].source = Some(source);
+    }
+
+    /// A reset has reached a gateway, from which the network takes as long as `way`.
+    pub fn note_reset(&mut self, now: Moment, source: SocketAddrV4, way: Duration) {
+        let recent = self.all.iter_mut().rev().take_while(|it| now < it.sent + APART);
+        for request in recent.filter(|it| it.source == Some(source)) {
+            request.is_passed_by_reset |=
+                request.first_copy.is_some_and(|(came, its)| now + way < came + its);
+        }
+    }
+
+    pub fn was_passed_by_reset(&self, RequestId(id): RequestId) -> bool {
+        self.all[id as usize].is_passed_by_reset
+    }
+
+    /// Each gateway that it has reached, with when its last copy did.
+    pub fn copies(&self, RequestId(id): RequestId) -> impl Iterator<Item = (usize, Moment)> {
+        self.all[id as usize]
+            .last_copies
+            .into_iter()
+            .enumerate()
+            .filter_map(|(gateway, at)| Some((gateway, at?)))
     }
 
     pub fn note_aborted(&mut self, RequestId(id): RequestId, now: Moment) {

@@ -27,7 +27,13 @@ const ANNOUNCED_WITHIN: Duration = Duration::from_secs(12);
 
 pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
     let mut world = World::new(seed, options);
-    let outcome = world.play();
+    let mut outcome = world.play();
+    // These leave no whole service behind.
+    if matches!(options.mix, Mix::SlowSyncs | Mix::Lives) && outcome.is_ok() {
+        let mut another = World::new(seed, options);
+        outcome = another.create().and_then(|()| another.lose_no_last_request());
+        world.summary.last_requests = another.summary.last_requests;
+    }
     world.summary.ended_in_undetectable_loss = world.oracle.has_undetectable_loss;
     if options.garble || world.oracle.has_undetectable_loss || world.summary.ended_with_no_copy {
         Ok(world.summary)
@@ -59,6 +65,8 @@ impl World {
         for _ in 0..STORMS {
             self.storm()?;
         }
+        self.lose_no_last_request()?;
+        self.await_protection()?;
         if self.options.mix == Mix::Usual {
             self.ending()?;
         }

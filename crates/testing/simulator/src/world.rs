@@ -238,7 +238,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let setup = Setup::draw(seed.is_multiple_of(2) == options.swaps_pulses, &mut random);
+        let setup = Setup::draw(!seed.is_multiple_of(2), &mut random);
         let setup = match options.mix {
             Mix::SlowSyncs => setup.with_slow_syncs(&mut random),
             Mix::OldBytes => Setup { limits: Limits::default(), ..setup },

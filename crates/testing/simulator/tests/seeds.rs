@@ -13,13 +13,6 @@ fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
     run_all(seeds, options).into_iter().map(expect).collect()
 }
 
-/// Pulses change all of a run's timing, and most of these seeds were found without them.
-fn passes(seed: u64, options: Options) {
-    for swaps_pulses in [false, true] {
-        passing(seed..seed + 1, Options { swaps_pulses, ..options });
-    }
-}
-
 #[test]
 fn every_promise_holds_under_faults() {
     let runs = passing(0..1000, Options::default());
@@ -69,35 +62,7 @@ fn every_promise_holds_while_the_controller_replaces_lost_machines_and_drains_ot
 fn no_aborted_request_follows_a_newer_one_and_no_fault_of_a_node_loses_a_last_request() {
     let runs = passing(0..150, Options { mix: Mix::OldBytes, ..Options::default() });
     assert!(runs.iter().map(|run| run.last_requests).sum::<u64>() > runs.len() as u64);
-}
-
-#[test]
-fn a_frozen_gateways_aborted_request_is_still_in_doubt_when_a_later_primary_has_it_replayed() {
-    passes(5_001_638, Options { mix: Mix::OldBytes, ..Options::default() });
-}
-
-#[test]
-fn a_primarys_own_standstill_does_not_delay_the_input_that_follows_it() {
-    for seed in [5_002_432, 5_002_783] {
-        passes(seed, Options { mix: Mix::OldBytes, ..Options::default() });
-    }
-}
-
-#[test]
-fn a_far_gateways_standstill_does_not_delay_the_input_that_follows_it() {
-    for seed in [6_000_521, 6_000_523, 6_000_855] {
-        passes(seed, Options { mix: Mix::OldBytes, ..Options::default() });
-    }
-}
-
-#[test]
-fn no_brief_fault_of_a_node_loses_a_last_request_beside_near_gateways() {
-    let options = Options { mix: Mix::OldBytes, ..Options::default() };
-    for seed in [5_002_036, 6_003_396] {
-        let verdict = run(seed, options).map(drop).map_err(|it| it.0);
-        assert!(verdict.as_ref().err().is_none_or(|why| why.starts_with("last request")), "{verdict:?}");
-        known_bug::may_show("lost-last-requests", verdict);
-    }
+    assert!(runs.iter().any(|run| run.frozen_last_requests > 0));
 }
 
 #[test]
@@ -127,93 +92,6 @@ fn a_restart_costs_four_syncs_in_a_row_and_less_than_three_seconds_on_slow_disks
         // With three voters a candidate saves its own vote first, and the vote may be split.
         assert!(count <= if fault == "all killed" { 6 } else { 4 }, "{fault}: {count}");
     }
-}
-
-/// Beside a lost machine, the primary and a backup that had rebooted began to rally at the same moment.
-#[test]
-fn two_rallies_that_cross_cost_no_stall() {
-    passes(520_014_240, Options::default());
-}
-
-#[test]
-fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
-    passes(771_000_096, Options::default());
-}
-
-#[test]
-fn messages_between_a_gateway_and_a_replica_do_not_multiply() {
-    passes(830_014_504, Options::default());
-}
-
-#[test]
-fn a_successor_that_first_starts_after_it_was_replaced_lets_nothing_out() {
-    passes(830_007_741, Options { mix: Mix::LostEtcd, ..Options::default() });
-}
-
-#[test]
-fn a_recovery_may_take_a_copy_from_before_the_first_epoch() {
-    passes(930_003_163, Options { mix: Mix::OneDisk, ..Options::default() });
-}
-
-#[test]
-fn a_split_vote_among_four_waits_for_none_who_has_answered() {
-    passes(640_093_566, Options::default());
-    passes(640_098_320, Options { mix: Mix::OneDisk, ..Options::default() });
-}
-
-#[test]
-fn a_split_vote_among_five_waits_for_none_who_was_replaced() {
-    passes(4_400_089, Options { replicas: Replicas::Five, ..Options::default() });
-}
-
-#[test]
-fn candidates_whose_votes_have_split_twice_do_not_wait_long_for_each_other() {
-    passes(812_248, Options { replicas: Replicas::Changing, ..Options::default() });
-}
-
-#[test]
-fn a_service_is_protected_again_soon_after_the_rarest_storms() {
-    let runs = [
-        (640_095_836, Mix::Usual),
-        (640_070_246, Mix::OneDisk),
-        (640_088_871, Mix::OneDisk),
-        (640_085_703, Mix::OneDisk),
-        (640_021_291, Mix::OldAndEmpty),
-        (2_002_774, Mix::OneDisk),
-        (2_011_173, Mix::OneDisk),
-    ];
-    for (seed, mix) in runs {
-        passes(seed, Options { mix, ..Options::default() });
-    }
-}
-
-/// Any change of timing moves the few seeds that show this, so a pass does not mean that it is mended.
-#[test]
-fn a_client_that_only_listens_hears_in_time_after_a_reboot_on_the_slowest_disks() {
-    let verdict =
-        run(2_003_621, Options { mix: Mix::SlowSyncs, ..Options::default() }).map(drop).map_err(|it| it.0);
-    let is_this_wait =
-        |why: &String| why.starts_with("client 2 stalled for over 3 s after reboot, one lost: []");
-    assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
-    known_bug::may_show("rare-holds", verdict);
-}
-
-#[test]
-fn clients_are_served_in_time_after_two_rare_storms() {
-    for (seed, mix) in [(990_009_824, Mix::LostEtcd), (990_019_685, Mix::OldDisks)] {
-        let verdict = run(seed, Options { mix, ..Options::default() }).map(drop).map_err(|it| it.0);
-        let is_this_wait = |why: &String| why.contains("stalled for over 3 s after the storm's end");
-        assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
-        known_bug::may_show("rare-holds", verdict);
-    }
-}
-
-#[test]
-fn impatient_clients_are_served_in_time_after_a_far_gateways_long_freeze() {
-    let verdict =
-        run(6_501_266, Options { mix: Mix::OldBytes, ..Options::default() }).map(drop).map_err(|it| it.0);
-    assert!(verdict.as_ref().err().is_none_or(|why| why.contains("stalled for over 3 s")), "{verdict:?}");
-    known_bug::may_show("rare-holds", verdict);
 }
 
 #[test]
@@ -252,7 +130,11 @@ fn an_old_write_that_an_overtaken_answer_to_a_probe_releases_is_caught() {
 
 #[test]
 fn steps_that_breed_steps_are_caught() {
-    assert_caught_in(Mix::OldBytes, Bug::StepsBreedSteps, "went on timing out");
+    let options = Options { mix: Mix::OldBytes, tries_crowds: true, ..Options::default() };
+    passing(0..12, options);
+    sabotage::choose(Bug::StepsBreedSteps);
+    let is_caught = |seed| run(seed, options).is_err_and(|it| it.0.contains("went on timing out"));
+    assert!((0..1000).any(is_caught), "nothing noticed it");
 }
 
 #[test]

@@ -273,6 +273,25 @@ fn requests_before_a_reset_pass_an_idle_gateway_after_another_has_gone_round() {
     assert_seen_once(&seen(&cluster), &words);
 }
 
+/// Their first copies go to the primary that dies, and the gateway can't tell when any of them came.
+#[test]
+fn requests_before_a_reset_outlast_a_frozen_gateway_and_a_crash() {
+    let cluster = start(3, 1);
+    let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+    let clients = greeted(&cluster, CLIENTS);
+    cluster.ok("dev fault pause nodes");
+    cluster.ok("dev fault pause g1");
+    let words = say_and_give_up(clients, "last");
+    cluster.ok("dev fault resume g1");
+    // A shorter standstill is no hold, and would count towards their age.
+    thread::sleep(PROMISED_STALL);
+    cluster.ok(&format!("dev fault kill {primary}"));
+    for backup in ["n1", "n2", "n3"].into_iter().filter(|it| *it != primary.to_string()) {
+        cluster.ok(&format!("dev fault resume {backup}"));
+    }
+    assert_seen_once(&seen(&cluster), &words);
+}
+
 #[test]
 fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
     let cluster = start(3, 2);

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use super::Common;
-use super::backlog::LOOK_EVERY;
+use super::backlog::BEHIND_AFTER;
 use super::shard::now;
 
 /// A forwarding thread that has not turned for this long is stuck.
-const STUCK: Duration = LOOK_EVERY.saturating_mul(4);
+const STUCK: Duration = BEHIND_AFTER.saturating_mul(4);
 /// Longer than between any router's checks.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
 

@@ -26,6 +26,84 @@ fn a_repeat_is_stale_behind_newer_input_of_its_own_gateway_but_a_backlog_keeps_i
 }
 
 #[test]
+fn a_frozen_gateways_backlog_keeps_its_order_when_it_is_repeated_and_through_failovers() {
+    for failovers in 0..3 {
+        let mut bench = Bench::new();
+        let read = bench.now;
+        bench.bring(1, (2, 'b'), from_backlog(&bench, read, 2, false));
+        for _ in 0..failovers {
+            bench.cut(&[]);
+            bench.pass(100, true);
+            bench.fail_over(100);
+            // The gateway is still out of reach.
+            bench.wait(500);
+        }
+        for (name, rank) in [('x', 1), ('c', 3), ('d', 4)] {
+            bench.bring(1, (rank as u8, name), from_backlog(&bench, read, rank, true));
+        }
+        assert_eq!(bench.take(), "bXcd", "{failovers}");
+    }
+}
+
+#[test]
+fn a_first_copy_that_has_lain_here_is_stale_only_behind_input_that_may_be_a_tenth_of_a_second_newer() {
+    for (waited, expected) in [(90, "na"), (101, "nA")] {
+        let mut bench = Bench::new();
+        bench.paths = [400 * MS; 2];
+        bench.send(0, (1, 'n'));
+        bench.bring(1, (2, 'a'), frozen(waited));
+        assert_eq!(bench.take(), expected);
+    }
+}
+
+#[test]
+fn after_a_standstill_what_a_backup_has_passed_on_waits_for_older_input_in_the_socket() {
+    let mut bench = Bench::new();
+    bench.send(1, (1, ACK));
+    bench.now = bench.now + 900 * MS;
+    bench.push(1, (1, 'd'), Journey::default());
+    for (name, lain, has_more) in [('a', 800, true), ('b', 500, true), ('c', 200, false)] {
+        bench.paths = [lain * MS; 2];
+        bench.push(usize::from(name == 'b'), (2, name), Journey::default());
+        bench.ingress.note_unread(has_more);
+        bench.poll();
+    }
+    assert_eq!(bench.take(), ".abcd");
+}
+
+#[test]
+fn a_request_that_was_on_its_way_to_a_failed_primary_is_judged_by_when_it_reached_its_gateway() {
+    for (older_by, expected) in [(85, "a"), (101, "A")] {
+        let mut bench = Bench::with_both_ways(80);
+        bench.send(0, (1, 'n'));
+        bench.cut(&[]);
+        bench.input.clear();
+        bench.pass(100, true);
+        bench.fail_over(100);
+        bench.answer_replay(0);
+        bench.wait(160);
+        bench.bring(1, (2, 'a'), repeat(older_by + 100 + 80));
+        bench.answer_replay(1);
+        bench.poll();
+        assert_eq!(bench.take(), expected);
+    }
+}
+
+/// Or it would pass for a path, and half of it for the network's delay.
+#[test]
+fn a_standstill_in_a_new_primarys_first_round_trip_excuses_nothing() {
+    let mut bench = after_a_failover(|_| {});
+    bench.bring(0, (1, 'n'), repeat(500));
+    bench.answer_replay(0);
+    bench.wait(400);
+    bench.paths[1] = 400 * MS;
+    bench.bring(1, (2, 'a'), repeat(601));
+    bench.answer_replay(1);
+    bench.poll();
+    assert_eq!(bench.take(), "nA");
+}
+
+#[test]
 fn what_one_frozen_gateway_has_brought_may_be_newer_than_all_that_lies_in_another() {
     let mut bench = Bench::new();
     bench.bring(0, (1, 'n'), frozen(600));

@@ -103,6 +103,12 @@ fn repeat(millis: u32) -> Journey {
     Journey { waited: MS * millis, is_repeat: true, ..Journey::default() }
 }
 
+/// A copy of the packet with that rank, which the second gateway read at `read`, after it had stood still for 0.9 s.
+fn from_backlog(bench: &Bench, read: Moment, rank: u64, is_repeat: bool) -> Journey {
+    let (doubt, place) = (900 * MS, Some(Moment(read.0 + rank) + bench.leads[1]));
+    Journey { waited: bench.now - read + doubt, doubt, place, is_repeat, ..Journey::default() }
+}
+
 struct Bench {
     now: Moment,
     holds: Holds,
@@ -204,6 +210,24 @@ impl Bench {
 
     fn send(&mut self, index: usize, what: (u8, char)) {
         self.bring(index, what, Journey::default());
+    }
+
+    /// The second gateway's path takes so long each way, and this primary has seen that.
+    fn with_both_ways(millis: u32) -> Self {
+        let mut bench = Self { paths: [Duration::ZERO, MS * millis], ..Self::started(Duration::ZERO) };
+        bench.finish_far_replay();
+        bench.wait(1000);
+        bench.hear(1, Some(bench.now.earlier_by(2 * millis * MS)));
+        bench
+    }
+
+    /// The question takes as long as the answer.
+    fn finish_far_replay(&mut self) {
+        self.poll();
+        self.answer_replay(0);
+        self.wait(2 * self.paths[1].as_millis() as u32);
+        self.answer_replay(1);
+        self.poll();
     }
 
     fn answer_replay(&mut self, index: usize) {

@@ -151,6 +151,28 @@ fn a_message_that_a_gateway_has_stood_still_with_shows_no_lag_once_a_prompt_one_
 }
 
 #[test]
+fn messages_that_a_relay_has_stood_still_with_show_no_lag_though_others_have_come_meanwhile() {
+    assert_no_lag(&[(1000, 0), (60, 0), (60, 0), (10, 1000), (0, 900), (10, 0)]);
+}
+
+#[test]
+fn a_path_on_which_only_some_messages_are_late_has_their_lag() {
+    let mut bench = Bench::new();
+    for late in [300, 0].repeat(10) {
+        bench.wait(20);
+        bench.paths[1] = late * MS;
+        bench.hear(1, None);
+    }
+    bench.send(0, (1, 'n'));
+    bench.bring(1, (2, 'x'), repeat(300));
+    bench.cut(&[answer(2, false)]);
+    bench.wait(10);
+    bench.send(0, (3, 'y'));
+    bench.wait(350);
+    assert_eq!(bench.take(), "nX");
+}
+
+#[test]
 fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
     let mut bench = with_stale_request(true);
     bench.send(0, (3, 'y'));

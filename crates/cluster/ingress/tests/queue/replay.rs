@@ -60,6 +60,22 @@ fn what_was_reset_in_a_frozen_gateway_does_not_cost_another_gateway_its_last_req
     assert_eq!(bench.take().replace(RESET, ""), "abX");
 }
 
+#[test]
+fn a_frozen_gateways_last_requests_go_in_their_order_and_behind_only_those_that_they_would_overtake() {
+    for (age, expected) in [(350, "abcd"), (800, "dABC"), (1150, "dabc")] {
+        let mut bench = after_a_hold();
+        let read = bench.now.earlier_by(300 * MS);
+        for (name, rank) in [('c', 3), ('a', 1), ('b', 2)] {
+            bench.bring(1, (rank as u8, name), from_backlog(&bench, read, rank, true));
+        }
+        bench.bring(0, (4, 'd'), repeat(age));
+        [2, 3, 4].into_iter().for_each(|port| bench.bring(1, (port, RESET), repeat(0)));
+        bench.finish_replay();
+        bench.wait(1);
+        assert_eq!(bench.take().replace(RESET, ""), expected);
+    }
+}
+
 /// The older one's reset may be on its way through another gateway.
 #[test]
 fn a_frozen_gateways_first_copies_keep_their_order_in_a_replay() {
@@ -100,13 +116,22 @@ fn what_a_gateway_has_missed_is_asked_for_only_as_far_back_as_the_last_input() {
     assert_eq!(bench.asked[&gateway(0)].1, None);
 }
 
+/// The first gateway has brought a request, and so much later a backup has taken over.
+fn after_a_crash(mut bench: Bench, millis: u32) -> Bench {
+    bench.send(0, (1, 'n'));
+    bench.cut(&[]);
+    bench.wait(millis);
+    bench.fail_over(millis);
+    bench.input.clear();
+    bench
+}
+
 #[test]
-fn after_a_brief_hold_only_stops_wait_for_a_gateway_that_has_said_nothing() {
-    for (epoch_age, is_second_heard, opens) in [(100, false, true), (100, true, false), (2000, false, false)]
-    {
-        let mut bench = Bench::new();
-        bench.fail_over(epoch_age);
-        bench.send(0, (1, 'a'));
+fn after_a_brief_hold_a_gateway_that_has_said_nothing_delays_only_stops_and_what_could_overtake_its_input() {
+    for (hold, is_second_heard, opens) in [(100, false, true), (100, true, false), (2000, false, false)] {
+        let mut bench = after_a_crash(Bench::new(), hold);
+        bench.bring(0, (1, 'a'), repeat(hold - 40));
+        bench.bring(0, (2, 'b'), repeat(hold - 60));
         is_second_heard.then(|| bench.hear(1, None));
         bench.answer_replay(0);
         bench.wait(5);
@@ -114,12 +139,28 @@ fn after_a_brief_hold_only_stops_wait_for_a_gateway_that_has_said_nothing() {
 
         bench.ingress.note_fence_passed(bench.now);
         bench.wait(3);
-        bench.send(0, (1, 'b'));
-        assert_eq!((bench.take(), bench.ingress.may_cut()), (if opens { "ab" } else { "" }.into(), opens));
+        bench.send(0, (1, 'c'));
+        assert_eq!((bench.take(), bench.ingress.may_cut()), (if opens { "a" } else { "" }.into(), opens));
         assert!(bench.ingress.awaits_replay());
         bench.wait(42);
-        assert_eq!(bench.take(), if opens { "" } else { "ab" });
+        assert_eq!(bench.take(), if opens { "bc" } else { "abc" });
         assert!(!bench.ingress.awaits_replay());
+    }
+}
+
+#[test]
+fn a_last_request_is_not_lost_because_its_gateway_has_no_lease_and_answers_late() {
+    for (bench, answers_after) in [(Bench::new(), 40), (Bench::with_both_ways(80), 200)] {
+        let mut bench = after_a_crash(bench, 300);
+        bench.send(0, (1, 'b'));
+        bench.answer_replay(0);
+        bench.ingress.note_fence_passed(bench.now);
+        bench.wait(answers_after);
+        ['a', RESET].into_iter().for_each(|name| bench.bring(1, (2, name), repeat(290)));
+        bench.answer_replay(1);
+        bench.poll();
+        bench.wait(1);
+        assert_eq!(bench.take(), "ab!");
     }
 }
 

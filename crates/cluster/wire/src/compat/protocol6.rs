@@ -1,6 +1,7 @@
 //! Protocol 6, of release 0.3. It differs in the head of a gateway's message, which a backup may also pass on.
 //!
-//! It marks no repeats, so a packet that its gateway has had for 0.1 s counts as one.
+//! It marks no repeats, so a packet that its gateway has had for 0.1 s counts as one. It tells no packet's place, and
+//! a doubt only after a standstill.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const ENDLESS_WAIT: u32 = u32::MAX >> 1;
 const DOUBTED: u32 = 0b10 << 30;
 const WAIT_BITS: u32 = 19;
 const DOUBT_STEP: Duration = Duration::from_millis(16);
+/// Its gateways look at idle queues this often, so any packet may have come so much later than they say.
+const LEAST_DOUBT: Duration = Duration::from_millis(50);
 /// It stands for the whole wait.
 const MOST_STEPS: u32 = (1 << 11) - 1;
 
@@ -65,7 +68,7 @@ impl Head {
         let waited =
             if wait >> 1 == ENDLESS_WAIT { Duration::MAX } else { Duration::from_millis((wait >> 1).into()) };
         let mut source = Source::new(waited, scope);
-        source.set_doubt(if steps == MOST_STEPS { waited } else { DOUBT_STEP * steps });
+        source.set_doubt(if steps == MOST_STEPS { waited } else { LEAST_DOUBT.max(DOUBT_STEP * steps) });
         source.is_choked = stamp.lease_millis == CHOKED;
         source.attempt = match history & 1 {
             1 => Attempt::AfterDelivery,
@@ -81,7 +84,7 @@ impl Head {
         let mut history =
             millis.unwrap_or(ENDLESS_WAIT) << 1 | u32::from(source.attempt == Attempt::AfterDelivery);
         let steps = source.doubt().as_millis().div_ceil(DOUBT_STEP.as_millis()).min(MOST_STEPS.into()) as u32;
-        if steps > 0 && history >> WAIT_BITS == 0 {
+        if source.doubt() >= Journey::PROMPT_WITHIN && history >> WAIT_BITS == 0 {
             history |= DOUBTED | steps << WAIT_BITS;
         }
         if source.is_choked {
@@ -156,8 +159,8 @@ mod tests {
 
     #[test]
     fn a_doubt_and_a_choked_path_change_nothing_else_that_a_source_says() {
-        let cases = [(0, 0, 0), (900, 0, 0), (900, 500, 512), (900, 950, 900), (262_143, 40_000, 262_143)];
-        for (waited, doubt, told) in cases.into_iter().chain([(262_144, 500, 0), ((1 << 30) - 1, 500, 0)]) {
+        let cases = [(0, 0, 0), (900, 99, 50), (900, 500, 512), (900, 950, 900), (262_143, 40_000, 262_143)];
+        for (waited, doubt, told) in cases.into_iter().chain([(262_144, 500, 50), ((1 << 30) - 1, 500, 50)]) {
             for (attempt, is_choked) in [(Attempt::AfterDelivery, false), (Attempt::AfterDelivery, true)] {
                 let mut source = Source::new(MS * waited, Scope::Named(7));
                 (source.attempt, source.is_choked) = (attempt, is_choked);

@@ -149,6 +149,14 @@ impl World {
             Client { is_quiet, ..Client::new(number, manner, think_time, self.random.random()) };
     }
 
+    /// It resets its connections, and sends nothing more.
+    pub fn dismiss_client(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        client.ports.clone().into_iter().for_each(|port| client.abort(self.now, port));
+        (client.is_quiet, client.unsent, client.waiting_since) = (true, 0, None);
+        self.flush_client(index);
+    }
+
     pub fn client_turn(&mut self, index: usize) {
         let (now, client) = (self.now, &mut self.clients[index]);
         if let Manner::Impatient(timeout) = client.manner

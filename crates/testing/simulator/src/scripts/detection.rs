@@ -70,7 +70,10 @@ fn a_starved_primary_serves_and_is_copied_from_until_an_election_can_be_won() {
         }
         let copies = world.summary.copies;
         world.run_for(2 * STEP).unwrap();
-        assert_eq!((source(&world), world.summary.copies), (Some(from), copies));
+        // A copy takes a random time, so it may have arrived by now. One that was given up leaves no image.
+        let image = world.machines[newcomer].process.as_ref().and_then(|it| it.whole_image());
+        let has_arrived = image.is_some_and(|it| it != Default::default());
+        assert_eq!((source(&world), world.summary.copies), ((!has_arrived).then_some(from), copies));
         world.expect_service("the primary was starved").unwrap();
     }
 }

@@ -3,7 +3,7 @@
 use wire::Durability;
 use wire::witness::TERMS_SKIPPED;
 
-use super::{SECOND, STEP};
+use super::{SECOND, STEP, with_one_left_behind};
 use crate::faults::{Damage, Fault};
 use crate::world::World;
 use crate::{Options, Replicas};
@@ -11,6 +11,27 @@ use crate::{Options, Replicas};
 fn reboot(world: &mut World, index: usize) {
     world.strike([Fault::PowerCut(index)]);
     world.repair(Damage::Down(index));
+}
+
+/// That disk doesn't count, and an operator may have seen what only it has. So no other log may lead.
+#[test]
+fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
+    with_one_left_behind(|world, all @ [primary, backup, old]| {
+        world.boot_and_wait(&[old]);
+        world.strike([
+            Fault::RollBack(old),
+            Fault::SlowDisk(primary, 60 * SECOND),
+            Fault::SlowDisk(backup, 60 * SECOND),
+        ]);
+        world.setup.reported_share = 1.0;
+        world.run_for(SECOND / 10).unwrap();
+        world.repair(Damage::Down(old));
+        world.run_for(SECOND / 2).unwrap();
+        world.strike(all.map(Fault::PowerCut));
+        [primary, backup].into_iter().for_each(|index| world.repair(Damage::SlowDisk(index)));
+        world.boot_and_wait(&all);
+        assert!(world.primary().is_some());
+    });
 }
 
 /// A bare majority is left, and a backup reboots. As the rally begins, so does one whose pledge it needs.

@@ -1,0 +1,77 @@
+//! The order in which a replay goes in, so that as little of it as can be is stale.
+
+use std::collections::BTreeMap;
+
+use wire::packet::Headers;
+
+use crate::horizon::{Horizon, TICK, TOGETHER};
+use crate::time::{LONG_AGO, Nanos};
+use crate::{Entry, is_request};
+
+/// A packet `is_abandoned` if its client has hung up, and so can't be asked about it.
+pub(crate) fn sort<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: impl Fn(&Headers) -> bool) {
+    go_by_dates(entries, horizon, is_abandoned);
+    keep_each_gateways_order(entries);
+    keep_each_connections_order(entries);
+    entries.sort_by_key(|it| it.turn);
+}
+
+/// Of two requests, the one with the earlier middle goes first. If that makes the other stale, so would the reverse.
+fn go_by_dates<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: impl Fn(&Headers) -> bool) {
+    // A standstill may also have stretched the only round trip by which a gateway's clock is known.
+    let is_sure = |entry: &Entry<C>| {
+        let (came, latest) = entry.dates(horizon);
+        entry.journey().is_none_or(|it| !it.is_in_doubt()) && latest - came < TOGETHER * 3 / 2
+    };
+    let last_requests = entries
+        .iter()
+        .filter(|it| is_sure(it) && it.headers().is_some_and(|it| is_request(it) && is_abandoned(it)));
+    let mut last_requests = Vec::from_iter(last_requests.map(|it| it.dates(horizon)));
+    last_requests.sort_unstable();
+    for entry in entries {
+        let (came, latest) = entry.dates(horizon);
+        let is_repeat = entry.journey().is_some_and(|it| it.is_repeat);
+        // A request in doubt makes stale all that may be much older. So it goes after those whose clients can't be asked.
+        entry.turn = if is_sure(entry) {
+            came.midpoint(latest)
+        } else if is_repeat && !entry.headers().is_some_and(&is_abandoned) {
+            latest
+        } else {
+            let at_risk = last_requests.partition_point(|(its, _)| *its + TOGETHER < latest);
+            let last =
+                last_requests[..at_risk].last().map_or(LONG_AGO, |(came, latest)| came.midpoint(*latest));
+            // That leaves room for its gateway's earlier packets.
+            (last + TICK).max(came).min(latest)
+        };
+    }
+}
+
+/// That order is all that vouches for the backlog of a gateway that has stood still.
+fn keep_each_gateways_order<C>(entries: &mut [Entry<C>]) {
+    let place = |(index, entry): (usize, &Entry<C>)| {
+        let journey = entry.journey().filter(|_| entry.headers().is_some_and(Headers::matters))?;
+        Some((journey.postmark?.session, journey.place?, index))
+    };
+    let mut places = Vec::from_iter(entries.iter().enumerate().filter_map(place));
+    places.sort_unstable();
+    for pair in places.windows(2).rev().filter(|pair| pair[0].0 == pair[1].0) {
+        let (earlier, later) = (pair[0].2, pair[1].2);
+        entries[earlier].turn = entries[earlier].turn.min(entries[later].turn - 1);
+    }
+}
+
+/// TCP puts a connection's bytes in order. An ACK goes ahead of those that follow it, and a reset only ahead of a SYN.
+fn keep_each_connections_order<C>(entries: &mut [Entry<C>]) {
+    let mut later = BTreeMap::<_, (Nanos, Nanos)>::new();
+    for entry in entries.iter_mut().rev() {
+        let Some(headers) = entry.headers().copied() else { continue };
+        let (any, syn) = later.entry(headers.inbound_flow()).or_insert((-LONG_AGO, -LONG_AGO));
+        entry.turn = match headers.tcp {
+            Some(segment) if segment.reset => *syn,
+            _ if !headers.matters() => *any,
+            _ => entry.turn,
+        };
+        *any = entry.turn.min(*any);
+        *syn = if headers.tcp.is_some_and(|it| it.opens()) { entry.turn } else { *syn };
+    }
+}
