@@ -14,6 +14,7 @@ The tunnel's packets have 1,480 bytes. With an MTU of 1,450 Linux cut them into 
 - **`mtu` is for paths that say nothing.** Finding that by probes was rejected: a path that loses long packets because it is broken should be left, and the gateways' rank does that.
 - A half is named by the end of its datagram's tag, so a gateway's threads need no common counter. It keeps the first byte, by which Linux chooses the thread.
 - A test's filter for "lone datagrams of 701 to 1,480 bytes" dropped no half: between local machines a train stays one longer packet.
+  One for 1,401 to 1,480 bytes dropped the two halves of some lengths, each time that they were repeated, and 4 of 20 runs stalled. The test now has Linux cut trains before the link.
 
 ## BFD
 

@@ -39,8 +39,11 @@ fn a_small_mtu_that_the_machines_know_of_needs_no_setting() {
 #[test]
 fn a_path_that_silently_drops_long_datagrams_is_served_with_the_setting_and_named_if_that_is_too_large() {
     let cluster = TestCluster::with(Layout { nodes: 3, mtu: Some(1400), ..Layout::default() });
-    // A train of datagrams passes a local link as one longer packet.
-    MACHINES.into_iter().for_each(|it| drop_at(&cluster, it, "ip protocol udp meta length 1401-1480"));
+    for machine in MACHINES {
+        // Or a train of datagrams would pass a local link, and meet the filter, as one longer packet.
+        cluster.lab.network(machine).unwrap().run(Tool::Ip, "link set eth0 gso_max_segs 1").unwrap();
+        drop_at(&cluster, machine, "ip protocol udp meta length > 1400");
+    }
     assert_served_through_a_crash(&cluster);
 
     drop_at(&cluster, Machine::Gateway(1), "udp dport 7410 meta length > 700");
