@@ -27,6 +27,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Standing in for an old machine](old-machines.md). Keep its name, MAC address and sysctls in the spec, and multicast within the service.
 - [32-bit programs](i386.md). Translate each call once at entry, describe each layout once, and emulate segments.
 - [Backups](backups.md). Exports in shared chunks, and a restore that is fenced as a recovery is.
+- [The archive](archive.md). A daemon with no vote asks a backup for the changed lines every 5 s, and deletes nothing on silence.
 - [Core dumps](core-dumps.md). The kernel writes them in turns, as ordinary files of the service.
 - [A TCP for held output](tcp.md). Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.
 - [Receive buffers that grow as they are read](growing-buffers.md). Start at 64 kB, so that an overload's backlog stays with the clients.

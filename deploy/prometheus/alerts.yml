@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "The last backup of {{ $labels.service }} is {{ $value | humanizeDuration }} old"
           next_step: "See whether `understudy backup` still runs, and what it says."
+      - alert: ArchiveBehind
+        expr: max by (service) (understudy_service_archive_behind) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.service }} is missing from the archive's latest history"
+          next_step: "`understudy status {{ $labels.service }}` says why. The service itself is not affected."
       - alert: CopiesDiffered
         expr: sum by (service) (increase(understudy_scrub_differences_total[1h])) > 0
         labels: {severity: ticket}

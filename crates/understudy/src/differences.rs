@@ -61,6 +61,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         |it: &BTreeSet<String>| (!it.is_empty()).then(|| Vec::from_iter(it.iter().cloned()).join(" "));
     let options = [
         ("command", Some(format!("{:?}", program.command))),
+        ("--archive", length(spec.archive)),
         ("--connect-to", Some(if destinations.is_empty() { "any".into() } else { destinations.join(",") })),
         ("--cpu-features", program.cpu_features.as_ref().map(|names| names.join(","))),
         ("--cpus", spec.millicores.map(|millicores| (f64::from(millicores) / 1000.0).to_string())),

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use control::client::{Cluster, Import, Source};
 use control::fleet::Scope;
 use control::home::Home;
-use image::bundle;
+use image::{BlobStore, bundle};
 use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
@@ -124,31 +124,43 @@ pub fn import(
 ) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     let refusal = || format!("can't import {}", file.display());
-    let (mut header, snapshot) = File::open(&file)
-        .map_err(Into::into)
-        .and_then(|it| bundle::open(it, &blobs))
-        .with_context(refusal)?;
-    policies.apply_to(&mut header.spec)?;
+    let mut import =
+        File::open(&file).map_err(Into::into).and_then(|it| open(name, it, &blobs)).with_context(refusal)?;
+    policies.apply_to(&mut import.header.spec)?;
+    (import.address, import.reserve) = (address, policies.reserve.unwrap_or(0));
+    with_cluster(home, async |cluster| {
+        start(cluster, import, refresh_system, &blobs).await.with_context(refusal)
+    })
+}
+
+/// Checks an export, whose base files go into `blobs`.
+pub fn open(name: ServiceName, export: File, blobs: &BlobStore) -> Result<Import> {
+    let (header, snapshot) = bundle::open(export, blobs)?;
     let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
     let snapshot = Box::new(move || -> io::Result<Box<dyn Read + Send>> {
         let mut file = snapshot.get_ref().try_clone()?;
         file.seek(SeekFrom::Start(start))?;
         Ok(Box::new(file.take(length)))
     });
-    let reserve = policies.reserve.unwrap_or(0);
-    let mut import = Import { name, address, reserve, header, snapshot, length, restoration: None };
-    let work = async |cluster: &Cluster| {
-        let (fleet, mut outcome) = (cluster.fleet(Scope::Service(name)).await?, None);
-        import.require_fit_for(&fleet)?;
-        settle_import(cluster, &fleet, &mut import.header, refresh_system.then(Instant::now), &blobs).await?;
-        cluster.import(&[import], &blobs, |(_, status)| outcome = Some(status)).await?;
-        let status = outcome.context("nothing was started")??;
-        if refresh_system {
-            warn_of_lost_files(cluster, name).await;
-        }
-        anyhow::Ok(status)
-    };
-    let status = with_cluster(home, async |cluster| work(cluster).await.with_context(refusal))?;
+    Ok(Import { name, address: None, reserve: 0, header, snapshot, length, restoration: None })
+}
+
+/// Makes a new service of it, and says so.
+pub async fn start(
+    cluster: &Cluster,
+    mut import: Import,
+    refresh_system: bool,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let name = import.name;
+    let (fleet, mut outcome) = (cluster.fleet(Scope::Service(name)).await?, None);
+    import.require_fit_for(&fleet)?;
+    settle_import(cluster, &fleet, &mut import.header, refresh_system.then(Instant::now), blobs).await?;
+    cluster.import(&[import], blobs, |(_, status)| outcome = Some(status)).await?;
+    let status = outcome.context("nothing was started")??;
+    if refresh_system {
+        warn_of_lost_files(cluster, name).await;
+    }
     println!(
         "{name} is {} at {}: primary {}, backups {}",
         status.state,

@@ -26,7 +26,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct Holder {
-    /// node, gateway, control, etcd, admin, viewer or monitor
+    /// node, gateway, control, etcd, archive, admin, viewer or monitor
     role: Role,
     name: String,
     /// Where the daemon will listen

@@ -1,6 +1,7 @@
 //! The `understudy` command. Each subcommand lives in the module of its name.
 
 mod apply;
+mod archive;
 mod backup;
 mod choosing;
 mod completions;
@@ -46,6 +47,7 @@ mod renew;
 mod restore;
 mod retention;
 mod revoke;
+mod rewind;
 mod rm;
 mod rollout;
 mod route;
@@ -175,6 +177,7 @@ enum Command {
     Route(route::RouteArguments),
     Control(control::Arguments),
     Etcd(etcd::Arguments),
+    Archive(archive::Arguments),
     /// Run a program in the sandbox, with no cluster
     #[command(
         after_help = "Example:\n  understudy sandbox --restore-every 50ms -- python3 -c 'print(sum(range(10**7)))'"
@@ -263,6 +266,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Route(arguments) => route::route(arguments),
         Command::Control(arguments) => control::main(&home()?, arguments),
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
+        Command::Archive(arguments) => archive::main(&home()?, arguments),
         Command::Export(arguments) => export::export(&home()?, arguments),
         Command::Import(arguments) => export::import(&home()?, arguments),
         Command::Backup(arguments) => backup::main(&home()?, arguments),

@@ -9,10 +9,11 @@ use control::client::{Cluster, Import, POLL, Particulars};
 use control::fleet::{Fleet, Scope};
 use control::home::{ClusterId, Home};
 use control::time::Time;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
 use ipnet::Ipv4Net;
-use model::RecordState;
+use model::{Labels, RecordState};
 use tokio::task::spawn_blocking;
 use tokio::time::{Duration, Instant, sleep};
 use vault::{Key, Vault};
@@ -20,9 +21,10 @@ use wire::{Role, ServiceName};
 
 use crate::backup::{Services, fail_for};
 use crate::choosing::{Choice, Chosen, label, unreadable};
-use crate::lineage;
-use crate::operator::{parse_time, print_table, with_cluster};
+use crate::lineage::{self, Listed};
+use crate::operator::{parse_time, print_json, print_table, with_cluster, with_view};
 use crate::program::scratch_blobs;
+use crate::rewind;
 use crate::system_files::{settle_import, warn_of_lost_files};
 
 const CHECKS_AT_ONCE: usize = 8;
@@ -31,32 +33,39 @@ const REPLACED_AT_ONCE: usize = 16;
 /// By then the controller has finished or undone what an interrupted command had begun.
 const TIME_TO_SETTLE: Duration = Duration::from_secs(20);
 
-/// Bring services back from a folder of backups, with their names, addresses and options
+/// Bring services back from the archive or a folder of backups, with their names, addresses and options
 #[derive(clap::Args)]
 #[command(after_help = "\
-Each program goes on from the instant of its backup, with none of its connections. All backups are read and checked
-before anything changes.
+Each program goes on from the instant of its point or backup, with none of its connections. All of those are read and
+checked before anything changes.
 
 Examples:
+  understudy restore kv --list
+  understudy restore kv --at 10m --as kv-old
+  understudy restore kv --at 10m --accept-loss
   understudy restore --all --from /mnt/backups --key backups.key --site-is-off
   understudy restore kv --from /mnt/backups --list
   understudy restore kv --from /mnt/backups --at 2h --accept-loss")]
 #[command(mut_arg("all", |all| {
-    all.help("Every service in the folder, but for those that `backup --all` had found removed by then")
+    all.help("Every service in the folder, but for those that `backup --all` had found removed by then").requires("from")
 }))]
 pub struct Arguments {
     #[command(flatten)]
     services: Services,
+    /// A folder of backups [default: the archive]
     #[arg(long, value_name = "FOLDER")]
-    from: PathBuf,
+    from: Option<PathBuf>,
     /// The file that `backup` was given
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "from")]
     key: Option<PathBuf>,
-    /// Take the last backup at or before this time, such as 2030-01-31T12:00:00Z, or 2h for so long ago [default: the latest]
+    /// Take the last point or backup at or before this time, such as 2030-01-31T12:00:00Z, or 2h for so long ago [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<Time>,
+    /// Make a copy with this name and a new address, which can connect to nothing. The service itself is left alone
+    #[arg(long = "as", value_name = "NAME", conflicts_with_all = ["all", "accept_loss", "site_is_off"])]
+    copy: Option<ServiceName>,
     /// Take only the backups that this cluster has made. --list shows each one's, if several share the folder
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", requires = "from")]
     cluster: Option<ClusterId>,
     /// Restore another cluster's services, at their addresses. Say so only if that site is off, or no client reaches both
     // Brings a lost site's services back. Off because nothing here can stop the other site, and both would answer. Turn
@@ -73,47 +82,119 @@ pub struct Arguments {
     // new libraries. Turn it on if the command is refused for such a file. See journal/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
-    /// Print the time of each of their backups, and change nothing
-    #[arg(long, conflicts_with_all = ["at", "cluster", "site_is_off", "accept_loss", "refresh_system"])]
+    /// Print the spans that the archive has, or the time of each backup, and change nothing
+    #[arg(long, conflicts_with_all = ["at", "copy", "cluster", "site_is_off", "accept_loss", "refresh_system"])]
     list: bool,
+    /// With --list: print an array
+    #[arg(long, requires = "list")]
+    json: bool,
+}
+
+/// Where the states that were chosen are.
+enum Source {
+    Backups(Vault),
+    Archive(rewind::Points),
+}
+
+impl Source {
+    /// Reads and checks all of one. It is to be a new service, until the caller says otherwise.
+    async fn fetch(
+        &self,
+        cluster: &Cluster,
+        name: ServiceName,
+        time: Time,
+        blobs: &BlobStore,
+    ) -> Result<Import> {
+        let (vault, blobs) = match self {
+            Self::Archive(points) => return rewind::fetch(cluster, name, &points[&name], blobs).await,
+            Self::Backups(vault) => (vault.clone(), blobs.clone()),
+        };
+        let checked = spawn_blocking(move || vault.check::<Particulars>(name, time.into(), &blobs)).await?;
+        let (_, header, snapshot) = checked.with_context(|| unreadable(name, time))?;
+        let (length, snapshot) = (snapshot.length, Box::new(move || Ok(snapshot.read())));
+        Ok(Import { name, address: None, reserve: 0, header, length, snapshot, restoration: None })
+    }
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let Arguments { ref services, ref from, at, cluster: of, site_is_off, .. } = arguments;
+    ensure!(arguments.copy.is_none() || services.names.len() == 1, "--as makes one copy: name one service");
     let key = arguments.key.as_deref().map(Key::read).transpose()?;
-    let vault = Vault::open(&arguments.from, key.as_ref())?;
-    let names = if arguments.services.all { vault.services()? } else { arguments.services.names.clone() };
-    if arguments.list {
-        return list(home, &vault, names);
+    let vault = from.as_ref().map(|from| Vault::open(from, key.as_ref())).transpose()?;
+    let names =
+        vault.as_ref().filter(|_| services.all).map_or(Ok(services.names.clone()), Vault::services)?;
+    match &vault {
+        Some(vault) if arguments.list => return list(home, vault, names, arguments.json),
+        None if arguments.list => {
+            return with_view(home, async |it| rewind::list(it, &names, arguments.json).await);
+        }
+        _ => {}
     }
     let (blobs, _folder) = scratch_blobs()?;
     with_cluster(home, async |cluster| {
-        let Arguments { ref services, ref from, at, cluster: of, site_is_off, .. } = arguments;
-        let choice = Choice {
-            vault: &vault,
-            folder: from,
-            at,
-            of,
-            is_all: services.all,
-            site_is_off,
-            own: cluster.id(),
+        let (chosen, source) = match vault.zip(from.as_deref()) {
+            Some((vault, folder)) => {
+                let (is_all, own) = (services.all, cluster.id());
+                let choice = Choice { vault: &vault, folder, at, of, is_all, site_is_off, own };
+                (choice.among(names, cluster).await?, Source::Backups(vault))
+            }
+            None => {
+                let points = rewind::choose(cluster, &names, at).await?;
+                let chosen =
+                    points.iter().map(|(name, it)| (*name, (it.time.into(), it.particulars.clone())));
+                (chosen.collect(), Source::Archive(points))
+            }
         };
-        let chosen = choice.among(names, cluster).await?;
-        let prepared = prepare(cluster, &vault, chosen, &arguments, &blobs).await;
-        let (imports, networks) = prepared.context("nothing is restored")?;
-        for network in networks {
-            cluster.add_network(network).await?;
-            println!("services may have addresses in {network}");
+        match arguments.copy {
+            Some(copy) => {
+                start_copy(cluster, (&source, chosen), copy, arguments.refresh_system, &blobs).await
+            }
+            None => restore(cluster, (&source, chosen), &arguments, &blobs).await,
         }
-        let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| arguments.refresh_system));
-        let started = start(cluster, imports, &blobs).await;
-        stream::iter(refreshed)
-            .for_each_concurrent(CHECKS_AT_ONCE, |name| warn_of_lost_files(cluster, name))
-            .await;
-        started
     })
 }
 
-fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>) -> Result<()> {
+/// The copy calls nobody, and is picked by no label.
+async fn start_copy(
+    cluster: &Cluster,
+    (source, mut chosen): (&Source, Chosen),
+    copy: ServiceName,
+    refresh_system: bool,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let (name, (time, _)) = chosen.pop_first().context("there is nothing to restore")?;
+    let is_taken = cluster.fleet(Scope::Service(copy)).await?.service_named(copy).is_some();
+    ensure!(!is_taken, "{copy} exists: give --as another name");
+    let mut import = Import { name: copy, ..source.fetch(cluster, name, time.into(), blobs).await? };
+    let spec = &mut import.header.spec;
+    (spec.connect_to, spec.labels, spec.archive) =
+        (vec!["none".parse().expect("it is one")], Labels::default(), None);
+    crate::export::start(cluster, import, refresh_system, blobs).await?;
+    println!("It is {name} as of {}, and can connect to nothing.", Time::from(time));
+    Ok(())
+}
+
+async fn restore(
+    cluster: &Cluster,
+    (source, chosen): (&Source, Chosen),
+    arguments: &Arguments,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let prepared = prepare(cluster, source, chosen, arguments, blobs).await;
+    let (imports, networks) = prepared.context("nothing is restored")?;
+    for network in networks {
+        cluster.add_network(network).await?;
+        println!("services may have addresses in {network}");
+    }
+    let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| arguments.refresh_system));
+    let started = start(cluster, imports, matches!(source, Source::Backups(_)), blobs).await;
+    stream::iter(refreshed)
+        .for_each_concurrent(CHECKS_AT_ONCE, |name| warn_of_lost_files(cluster, name))
+        .await;
+    started
+}
+
+fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>, json: bool) -> Result<()> {
     let own = home.credentials(Role::Admin).ok().as_ref().map(ClusterId::of);
     let (mut rows, mut clusters) = (Vec::new(), BTreeSet::new());
     for name in names {
@@ -124,7 +205,9 @@ fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>) -> Result<()> {
             [name.to_string(), Time::from(vault.date_of(name, time)).to_string(), label(cluster, own)]
         }));
     }
+    let to_json = |[name, time, cluster]: &[String; 3]| serde_json::json!({"name": name, "time": time, "cluster": cluster.split(' ').next()});
     match clusters.len() {
+        _ if json => print_json(&Vec::from_iter(rows.iter().map(to_json))),
         ..=1 => print_table(["NAME", "TIME"], rows.into_iter().map(|[name, time, _]| [name, time])),
         _ => print_table(["NAME", "TIME", "CLUSTER"], rows),
     }
@@ -133,7 +216,7 @@ fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>) -> Result<()> {
 /// Refuses all that can be known to be wrong. Also gives the networks that the cluster lacks.
 async fn prepare(
     cluster: &Cluster,
-    vault: &Vault,
+    source: &Source,
     mut chosen: Chosen,
     arguments: &Arguments,
     blobs: &BlobStore,
@@ -146,26 +229,16 @@ async fn prepare(
         require_own(&chosen, cluster.id())?;
     }
     let known = cluster.networks().await?;
-    let check = async |(name, time): (ServiceName, Time)| {
-        let (vault, store) = (vault.clone(), blobs.clone());
-        let checked = spawn_blocking(move || vault.check(name, time.into(), &store)).await?;
-        let (Particulars { address, network, reserve, asked_cpu, is_stopped, .. }, header, snapshot) =
-            checked.with_context(|| unreadable(name, time))?;
-        let (over, seen_cpu) =
-            (fleet.service_named(name).map(|it| it.id), header.spec.program.cpu_features.clone());
-        let import = Import {
-            name,
-            address: Some(address),
-            reserve,
-            header,
-            length: snapshot.length,
-            snapshot: Box::new(move || Ok(snapshot.read())),
-            restoration: Some(Restoration { backup: time, over, asked_cpu, seen_cpu, is_stopped }),
-        };
+    let check = async |(&name, (time, particulars)): (&ServiceName, &Listed)| {
+        let Particulars { address, network, reserve, asked_cpu, is_stopped, .. } = particulars.clone();
+        let (backup, over) = (Time::from(*time), fleet.service_named(name).map(|it| it.id));
+        let fetched = source.fetch(cluster, name, backup, blobs).await?;
+        let seen_cpu = fetched.header.spec.program.cpu_features.clone();
+        let restoration = Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped });
+        let import = Import { address: Some(address), reserve, restoration, ..fetched };
         anyhow::Ok((import, network.filter(|_| !known.iter().any(|it| it.network.contains(&address)))))
     };
-    let times = chosen.iter().map(|(name, (time, _))| (*name, Time::from(*time)));
-    let checked: Vec<_> = stream::iter(times).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
+    let checked: Vec<_> = stream::iter(&chosen).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
     let (mut imports, networks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
     require_same_addresses(&fleet, &imports)?;
     // Many services have one tree, and a look for its files takes seconds.
@@ -267,7 +340,7 @@ fn require_no_loss(fleet: &Fleet, chosen: &mut Chosen) -> Result<()> {
     Ok(())
 }
 
-async fn start(cluster: &Cluster, imports: Vec<Import>, blobs: &BlobStore) -> Result<()> {
+async fn start(cluster: &Cluster, imports: Vec<Import>, are_backups: bool, blobs: &BlobStore) -> Result<()> {
     let times =
         BTreeMap::from_iter(imports.iter().filter_map(|it| Some((it.name, it.restoration.as_ref()?.backup))));
     let (replacing, new): (Vec<_>, Vec<_>) =
@@ -275,6 +348,10 @@ async fn start(cluster: &Cluster, imports: Vec<Import>, blobs: &BlobStore) -> Re
     let (mut failures, mut restored) = (Vec::new(), Vec::new());
     for batch in [&new[..]].into_iter().filter(|it| !it.is_empty()).chain(replacing.chunks(REPLACED_AT_ONCE))
     {
+        if batch[0].restoration.as_ref().is_some_and(|it| it.over.is_some()) {
+            let fleet = cluster.fleet(Scope::All).await?;
+            join_all(batch.iter().map(|it| rewind::mark_present(cluster, &fleet, it.name))).await;
+        }
         let imported = cluster.import(batch, blobs, |(name, outcome)| match outcome {
             Ok(status) => {
                 println!(
@@ -288,7 +365,7 @@ async fn start(cluster: &Cluster, imports: Vec<Import>, blobs: &BlobStore) -> Re
         imported.await?;
     }
     // In a new cluster, the alert then shows if nobody has begun to make backups again.
-    for name in restored.into_iter().filter(|name| new.iter().any(|it| it.name == *name)) {
+    for name in restored.into_iter().filter(|name| are_backups && new.iter().any(|it| it.name == *name)) {
         if cluster.note_backup(name, LastBackup { time: times[&name], every: None }).await.is_err() {
             break;
         }

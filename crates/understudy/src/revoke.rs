@@ -17,7 +17,7 @@ Examples:
   understudy revoke admin alice
   understudy drain n7 && understudy revoke node n7")]
 pub struct Arguments {
-    /// node, gateway, admin, viewer or monitor
+    /// node, gateway, archive, admin, viewer or monitor
     role: Role,
     name: String,
     /// Revoke a node although it holds replicas. They are lost, as if its machine had died

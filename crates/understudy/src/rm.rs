@@ -6,12 +6,14 @@ use anyhow::{Context, Result, ensure};
 use control::client::{Cluster, POLL};
 use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use wire::ServiceName;
 
 use crate::operator::with_cluster;
 
 /// A node that takes longer deletes its replica when it can.
+const MARKED_AT_ONCE: usize = 64;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 /// An empty replica can say that it is empty only once it runs.
 const REPLICAS_START: Duration = Duration::from_secs(5);
@@ -46,6 +48,9 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         for service in &services {
             refuse_a_namesake(cluster, &fleet, service).await?;
         }
+        stream::iter(&services)
+            .for_each_concurrent(MARKED_AT_ONCE, async |it| _ = cluster.mark_present(&fleet, it).await)
+            .await;
         let left =
             cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;

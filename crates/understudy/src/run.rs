@@ -61,7 +61,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -89,6 +89,11 @@ pub struct Policies {
     // journal/defaults.md.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
+    /// Have the archive keep this much of its history, such as 24h, for `restore --at`; or none [default: none]
+    // Lets it go back to any moment, within 10 s. Off because it needs an archive with room for about 3 GB an hour at
+    // peak. Turn it on for any service whose state is in its memory. See journal/archive.md.
+    #[arg(long, value_name = "DURATION", value_parser = parse_archive)]
+    archive: Option<Duration>,
     /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away
     #[arg(long, value_name = "KEY=VALUE", value_parser = model::Labels::parse_pair)]
     label: Vec<(String, String)>,
@@ -101,6 +106,7 @@ impl Policies {
         spec.restart = self.restart.unwrap_or(spec.restart);
         spec.is_job = self.job.unwrap_or(spec.is_job);
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
+        spec.archive = self.archive.or(spec.archive).filter(|it| !it.is_zero());
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
@@ -141,6 +147,7 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
     })?;
 
     let (name, address) = (status.name, status.address);
+    status.archive_trouble.iter().for_each(|trouble| eprintln!("warning: {trouble}"));
     if status.state == State::Exited {
         println!("{name} has already finished: `understudy logs {name}` shows its output");
         return Ok(());
@@ -154,6 +161,19 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         .iter()
         .zip(listeners)
         .try_for_each(|(ports, listener)| publish::spawn(home, name, *ports, listener))
+}
+
+/// Zero stands for none.
+fn parse_archive(text: &str) -> Result<Duration, &'static str> {
+    let sensible = Duration::from_secs(60)..=Duration::from_secs(366 * 24 * 3600);
+    let length = if matches!(text, "none" | "0") {
+        Some(Duration::ZERO)
+    } else {
+        humantime::parse_duration(text).ok()
+    };
+    length
+        .filter(|it| it.is_zero() || sensible.contains(it))
+        .ok_or("give a duration from 1m to 366d, such as 24h, or none")
 }
 
 fn parse_epoch(text: &str) -> Result<Duration, &'static str> {

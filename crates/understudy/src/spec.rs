@@ -116,6 +116,7 @@ fn words(
         labels,
         is_job,
         named_paths,
+        archive,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -128,6 +129,7 @@ fn words(
     line.0.extend(is_job.then(|| "--job".to_owned()));
     line.add("reserve", unusual(service.reserve).map(size));
     line.add("cpus", millicores.map(|it| f64::from(it) / 1000.0));
+    line.add("archive", archive.map(length));
     line.add("connect-to", connect_to);
     line.add(if matches!(check, Some(Check::Shell(_))) { "health-cmd" } else { "health" }, check);
     line.add("health-interval", interval.map(length));

@@ -118,6 +118,13 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ("Health check", service.health_check),
         ("If unhealthy", service.on_unhealthy.map(|it| it.to_string())),
         ("Labels", Some(&service.status.labels).filter(|it| !it.is_empty()).map(|it| cell(it.pairs()))),
+        (
+            "Archive",
+            service
+                .status
+                .archive_seconds
+                .map(|it| humantime::format_duration(Duration::from_secs(it)).to_string()),
+        ),
         ("Created", service.created.map(ago)),
         ("Started", service.started.map(ago)),
         (
@@ -142,10 +149,11 @@ fn row(service: ServiceStatus) -> [String; 10] {
     let differences: u64 = service.differences.values().sum();
     let repaired = (differences > 0).then(|| format!("differences repaired: {differences}"));
     let ailment = service.health_reason.filter(|_| service.exit_status.is_none());
-    let notes: Vec<_> = [ailment, service.reason, throttled, moved, repaired, restarts, unsupported]
-        .into_iter()
-        .flatten()
-        .collect();
+    let notes: Vec<_> =
+        [ailment, service.reason, service.archive_trouble, throttled, moved, repaired, restarts, unsupported]
+            .into_iter()
+            .flatten()
+            .collect();
     [
         service.name.to_string(),
         service.address.to_string(),

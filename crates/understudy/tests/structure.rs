@@ -19,7 +19,10 @@ const RULES: &[(&str, &str)] = &[
     ("primary ingress", "image hosting jail platform sandbox kernel tokio"),
     ("records", "wire image hosting tokio mio"),
     // No daemon holds code that reads a program's calls or a client's segments.
-    ("control gateway wire image replica hosting", "kernel tcp sandbox platform node replica-process"),
+    (
+        "archive control gateway wire image replica hosting",
+        "kernel tcp sandbox platform node replica-process",
+    ),
     ("node", "kernel tcp sandbox replica-process"),
     ("replica-process", "node control gateway etcd-client tokio"),
 ];
@@ -258,7 +261,7 @@ fn only_the_labs_replica_has_the_faulty_disk() {
 
 #[test]
 fn systemd_rates_each_unit_but_the_nodes_under_4() {
-    for daemon in ["gateway", "control", "etcd", "announce", "route"] {
+    for daemon in ["gateway", "control", "etcd", "archive", "announce", "route"] {
         let mut analyze = Command::new("systemd-analyze");
         analyze.args(["security", "--offline=true", "--threshold=39"]);
         output_of(analyze.arg(format!("deploy/systemd/understudy-{daemon}.service")));

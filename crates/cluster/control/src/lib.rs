@@ -12,13 +12,14 @@
 //!
 //! - the data: [`health`] and [`fleet`]
 //! - pure functions of it: [`placement`], [`status`], [`events`] and [`overview`]
-//! - what is said: [`api`] to control daemons, [`agent`] to nodes, and [`tokens`] to new machines
+//! - what is said: [`api`] to control daemons, [`agent`] to nodes, [`archiving`] by archives, and [`tokens`] to new machines
 //! - the ways to say it: [`https`], and to etcd [`store`], [`reporting`] and [`membership`]
 
 #![forbid(unsafe_code)]
 
 pub mod agent;
 pub mod api;
+pub mod archiving;
 pub mod client;
 pub mod compat;
 pub mod daemon;

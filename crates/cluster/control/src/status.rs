@@ -72,6 +72,12 @@ pub struct ServiceStatus {
     pub state_version: StateVersion,
     #[serde(default)]
     pub labels: model::Labels,
+    /// Its `--archive`.
+    #[serde(default)]
+    pub archive_seconds: Option<u64>,
+    /// Why it gets no points just now.
+    #[serde(default)]
+    pub archive_trouble: Option<String>,
 }
 
 /// Whether a program does its work. A service's [`State`] is about its copies.
@@ -249,6 +255,8 @@ impl ServiceStatus {
             health_reason,
             reachable,
             labels: service.labels.clone(),
+            archive_seconds: service.archive.map(|it| it.as_secs()),
+            archive_trouble: fleet.archive_trouble(service, Time::now()),
             name: service.name,
             address: service.address,
             state,

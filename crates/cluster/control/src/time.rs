@@ -24,6 +24,17 @@ impl Time {
     pub fn now() -> Self {
         SystemTime::now().into()
     }
+
+    /// The first that is no earlier than a moment which has passed.
+    pub fn after(moment: std::time::Instant) -> Self {
+        let ago = moment.elapsed();
+        Self(Self::from(SystemTime::now() - ago).0 + 1)
+    }
+
+    /// Zero if that is later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
 }
 
 impl fmt::Display for Time {

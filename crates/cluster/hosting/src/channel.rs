@@ -197,6 +197,8 @@ pub enum Question {
     /// Comes with the pipe for a snapshot of all that is logged, in frames. The answer says how far that goes.
     Snapshot,
     TrustDisks(Trust),
+    /// Comes with the pipe to write it to. Only a backup answers.
+    Point(crate::points::Request),
 }
 
 /// How much of a replica's history to read.

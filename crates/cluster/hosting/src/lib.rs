@@ -13,6 +13,7 @@ pub mod folder;
 pub mod frames;
 mod logging;
 pub mod marker;
+pub mod points;
 pub mod second_chance;
 mod shared_memory;
 pub mod shared_times;

@@ -47,15 +47,21 @@ pub fn write(
         blobs: export.blobs().into_iter().map(with_length).collect::<io::Result<_>>()?,
     };
     require_named_blobs(&header, store).context("the export could not be imported")?;
-    write_as(into, header, export, store)
+    write_as(into, header, export, |blob| Ok(store.open_blob(blob)?))
 }
 
-fn write_as(into: impl Write, header: Header, export: Export, store: &BlobStore) -> Result<()> {
+/// `open` gives the contents of each blob that the header names.
+pub fn write_as<R: Read>(
+    into: impl Write,
+    header: Header,
+    export: Export,
+    open: impl Fn(ContentHash) -> Result<R>,
+) -> Result<()> {
     let mut into = Hashing(BufWriter::with_capacity(1 << 18, into), blake3::Hasher::new());
     into.write_all(MAGIC)?;
     write_sized(&mut into, &serde_json::to_vec(&header)?)?;
     for (blob, _) in header.blobs {
-        io::copy(&mut store.open_blob(blob)?, &mut into)?;
+        io::copy(&mut open(blob)?, &mut into)?;
     }
     snapshot::write_to(&mut into, export)?;
     let Hashing(mut into, hasher) = into;
@@ -187,7 +193,7 @@ mod tests {
                 &file,
                 Header { spec, state_version: StateVersion(1), blobs, tree: None },
                 image.export(0),
-                &store,
+                |blob| Ok(store.open_blob(blob)?),
             )
             .unwrap();
             assert_eq!(open(file, &store).is_ok(), is_written);

@@ -168,6 +168,12 @@ impl Export {
         }
     }
 
+    /// Takes out the records that name blobs, for a receiver who keeps their list apart. No chunk may have been taken.
+    pub fn take_blobs(&mut self) -> Vec<ContentHash> {
+        self.blobs.iter().for_each(|blob| self.view.records.remove(crate::records::blob_key(*blob)));
+        std::mem::take(&mut self.blobs)
+    }
+
     /// As [`into_view`](Self::into_view), and the export can still be sent.
     pub fn view(&self) -> Image {
         let mut image = Image::of(self.view.share(Role::View), Arc::default());

@@ -112,12 +112,31 @@ pub fn load_into(image: &mut Image, path: &Path) -> Result<(), Error> {
     load().map_err(|cause| in_file(path, cause))
 }
 
+/// Brings an image up to an export, without the cost of being able to go back: after an error it is of no more use.
+pub fn advance(image: &mut Image, chunks: impl Iterator<Item = Vec<u8>>) -> Result<(), Error> {
+    let cut_off = Err(Error::Damaged("it ends too soon"));
+    import_all(chunks.map(Ok).chain([cut_off]), Source::Checkpoint { is_last: true }, image)
+}
+
+/// What a chunk says of its export.
+pub struct Span {
+    pub since: u64,
+    pub index: u64,
+    pub is_last: bool,
+}
+
+/// Fails unless the chunk is as it was made.
+pub fn span_of(chunk: &[u8]) -> Result<Span, Error> {
+    let ([since, index, ..], _) = CHUNK.unseal(chunk)?;
+    Ok(Span { since, index, is_last: is_last(chunk) })
+}
+
 fn in_file(path: &Path, cause: Error) -> Error {
     Error::Snapshot { path: path.to_owned(), cause: Box::new(cause) }
 }
 
 /// Writes a length, and then that many bytes.
-pub(crate) fn write_sized(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+pub fn write_sized(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
     to.write_all(&(bytes.len() as u32).to_le_bytes())?;
     to.write_all(bytes)
 }
@@ -162,7 +181,7 @@ fn import_all(
 }
 
 /// Reads a length, and then that many bytes.
-pub(crate) fn read_sized(from: &mut impl Read) -> Result<Vec<u8>, Error> {
+pub fn read_sized(from: &mut impl Read) -> Result<Vec<u8>, Error> {
     let len = read_exactly(from, 4)?.try_into().map(u32::from_le_bytes).expect("four bytes were read");
     read_exactly(from, len as usize)
 }

@@ -36,6 +36,9 @@ pub struct ServiceSpec {
     pub is_job: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub named_paths: crate::NamedPaths,
+    /// How much of its history archives keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Duration>,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -55,8 +58,12 @@ impl ServiceSpec {
     /// One of its options that release 0.3 doesn't know, and would drop.
     pub fn option_of_protocol_7(&self) -> Option<&'static str> {
         let crate::NamedPaths { release, keep } = &self.named_paths;
-        let options =
-            [("--job", self.is_job), ("--release", !release.is_empty()), ("--keep", !keep.is_empty())];
+        let options = [
+            ("--job", self.is_job),
+            ("--release", !release.is_empty()),
+            ("--keep", !keep.is_empty()),
+            ("--archive", self.archive.is_some()),
+        ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 

@@ -181,10 +181,10 @@ pub fn now() -> Result<SystemTime> {
 }
 
 /// Some file systems take no colon.
-fn format_time(time: SystemTime) -> String {
+pub fn format_time(time: SystemTime) -> String {
     humantime::format_rfc3339_millis(time).to_string().replace(':', "_")
 }
 
-fn parse_time(file: &str) -> Option<SystemTime> {
+pub fn parse_time(file: &str) -> Option<SystemTime> {
     humantime::parse_rfc3339(&file.replace('_', ":")).ok().filter(|time| format_time(*time) == file)
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use files::create_private_folder;
 pub use files::sync_folder as sync;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,20 @@ impl Folder {
     }
 
     pub fn open(path: &Path, key: Option<&Key>) -> Result<Self> {
+        Self::open_with(path, key, share_lock)
+    }
+
+    pub fn open_alone(path: &Path, key: Option<&Key>) -> Result<Self> {
+        let folder = Self::open_with(path, key, open_lock)?;
+        let lock = folder.lock.as_ref().map_err(|cause| anyhow!("can't open its file `{LOCK}`: {cause}"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process has it open"),
+            outcome => outcome?,
+        }
+        Ok(folder)
+    }
+
+    fn open_with(path: &Path, key: Option<&Key>, lock: fn(&Path) -> io::Result<File>) -> Result<Self> {
         let format = match fs::read(path.join(FORMAT)) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
             Err(_) if has_chunks(path) => bail!("it is damaged, since its file `{FORMAT}` is missing"),
@@ -69,7 +83,7 @@ impl Folder {
             path: path.into(),
             sealer,
             machine: crate::turns::this_machine(),
-            lock: share_lock(&path.join(LOCK)),
+            lock: lock(&path.join(LOCK)),
         })
     }
 
@@ -96,7 +110,7 @@ impl Folder {
         Ok((file.with_context(|| self.unwritable())?, sealed.len() as u64))
     }
 
-    fn unwritable(&self) -> String {
+    pub fn unwritable(&self) -> String {
         format!("can't write in {}", self.path.display())
     }
 
@@ -110,7 +124,7 @@ impl Folder {
 }
 
 /// Whoever can open the file can hold it, so it is private. Release 0.2 left it open to all.
-fn share_lock(path: &Path) -> io::Result<File> {
+fn open_lock(path: &Path) -> io::Result<File> {
     let lock = File::options().read(true).append(true).create(true).mode(files::PRIVATE).open(path);
     let lock = lock.or_else(|_| File::open(path))?;
     let (opened, named) = (lock.metadata()?, path.symlink_metadata()?);
@@ -118,6 +132,11 @@ fn share_lock(path: &Path) -> io::Result<File> {
     if (opened.dev(), opened.ino()) == (named.dev(), named.ino()) && opened.mode() & 0o077 != 0 {
         let _ = lock.set_permissions(PermissionsExt::from_mode(files::PRIVATE));
     }
+    Ok(lock)
+}
+
+fn share_lock(path: &Path) -> io::Result<File> {
+    let lock = open_lock(path)?;
     match lock.try_lock_shared() {
         Err(TryLockError::WouldBlock) => {
             eprintln!("waiting for {}, which is held while old backups are deleted", path.display());

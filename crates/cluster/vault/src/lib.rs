@@ -15,6 +15,7 @@
 mod catalogue;
 mod chunks;
 mod folder;
+mod sealed_files;
 mod sealing;
 mod streams;
 mod sweeping;
@@ -35,7 +36,10 @@ use model::ServiceName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::catalogue::{format_time, parse_time};
 use crate::folder::Folder;
+pub use crate::folder::names_in;
+pub use crate::sealed_files::{SealedFiles, Unnamed};
 pub use crate::sealing::Key;
 use crate::streams::{Saving, Stream};
 use crate::turns::Turn;

@@ -14,7 +14,7 @@ use state::ContentHash;
 const LONGEST_KEY: u64 = 64 << 10;
 /// A key may be a passphrase.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(if cfg!(test) { 1 } else { 600_000 }).unwrap();
-const LARGEST_FILE: u64 = 64 << 20;
+pub const LARGEST_FILE: u64 = 64 << 20;
 const COMPRESSION: i32 = 1;
 
 type Secret = [u8; 32];

@@ -21,11 +21,21 @@ pub enum Role {
     Monitor,
     /// May see how everything is doing, but nothing that a program was given or holds.
     Viewer,
+    /// May read the state of each service that has `--archive`, and change nothing.
+    Archive,
 }
 
 impl Role {
-    pub const ALL: [Role; 7] =
-        [Role::Node, Role::Gateway, Role::Control, Role::Admin, Role::Etcd, Role::Monitor, Role::Viewer];
+    pub const ALL: [Role; 8] = [
+        Role::Node,
+        Role::Gateway,
+        Role::Control,
+        Role::Admin,
+        Role::Etcd,
+        Role::Monitor,
+        Role::Viewer,
+        Role::Archive,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -36,6 +46,7 @@ impl Role {
             Role::Etcd => "etcd",
             Role::Monitor => "monitor",
             Role::Viewer => "viewer",
+            Role::Archive => "archive",
         }
     }
 

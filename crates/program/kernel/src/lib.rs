@@ -49,7 +49,7 @@ pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
 pub use crate::launch::{Launch, LaunchError};
 pub use crate::memory::{Backing, Mapping, SpaceId};
 pub use crate::run::{Next, Sleep, Trap};
-pub use crate::task::{ExitStatus, LOCAL_SEGMENTS, Pid, Tid};
+pub use crate::task::{ExitStatus, LOCAL_SEGMENTS, Pid, Tid, is_ending};
 
 /// The version of Linux that programs are told they run on.
 const RELEASE: &str = "6.1.0-understudy";

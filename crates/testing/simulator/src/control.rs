@@ -82,6 +82,7 @@ fn service_of(record: &Record) -> Service {
         reserve: 0,
         connect_to: Vec::new(),
         labels: Default::default(),
+        archive: None,
         cpu: Default::default(),
         asked_cpu: None,
         started: true,

@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::http::Method;
-use futures::TryStreamExt;
 use ipnet::Ipv4Net;
 use model::ProgramState;
 use serde::{Deserialize, Serialize};
-use tokio_util::io::{StreamReader, SyncIoBridge};
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::Cluster;
-use super::exports::{pieces, request};
+use super::exports::{blocking, pieces, request};
 use crate::api::{LastBackup, Network};
 use crate::fleet::Service;
 use crate::home::ClusterId;
@@ -62,13 +60,11 @@ impl Cluster {
         networks: &[Network],
     ) -> Result<(Particulars, NodeId, impl Read + Send + use<>)> {
         let survey = self.survey_with_record(name).await?;
-        let service @ &Service { id, address, reserve, intent, .. } = survey.service(name)?;
+        let service @ &Service { id, intent, .. } = survey.service(name)?;
         survey.fleet.require_latest(service)?;
         ensure!(service.history.remove_by.is_none(), "it is being removed");
         let asked_cpu = self.spec(&service.spec).await?.program.cpu_features;
         let is_stopped = intent.stopped && survey.fleet.health(service).revision() == intent.revision;
-        let network =
-            networks.iter().find(|it| !it.is_default && it.network.contains(&address)).map(|it| it.network);
 
         let no_majority = || {
             format!(
@@ -96,26 +92,37 @@ impl Cluster {
             ProgramState::Running { restarts } => *restarts,
             _ => 0,
         };
-        // A record that was reclaimed from the nodes has no time.
-        let created = Some(service.history.created).filter(|time| *time != Time::default());
-        let restored_from = service.history.restored_from;
-        let node = opened.node;
-        let pieces = Box::pin(pieces(opened).map_err(|error| std::io::Error::other(format!("{error:#}"))));
         let particulars = Particulars {
-            id,
-            address,
-            network,
-            reserve,
             asked_cpu,
-            is_stopped,
             has_ended,
             restarts,
             age: details.unwrap_or_default().age(),
-            created,
-            restored_from,
-            cluster: Some(self.id()),
+            ..self.particulars(service, networks, is_stopped)
         };
-        Ok((particulars, node, SyncIoBridge::new(StreamReader::new(pieces))))
+        Ok((particulars, opened.node, blocking(pieces(opened))))
+    }
+
+    /// As far as its record has them.
+    pub fn particulars(&self, service: &Service, networks: &[Network], is_stopped: bool) -> Particulars {
+        let &Service { id, address, reserve, ref history, .. } = service;
+        Particulars {
+            id,
+            address,
+            network: networks
+                .iter()
+                .find(|it| !it.is_default && it.network.contains(&address))
+                .map(|it| it.network),
+            reserve,
+            asked_cpu: service.asked_cpu.clone(),
+            is_stopped,
+            has_ended: None,
+            restarts: 0,
+            age: Duration::ZERO,
+            // A record that was reclaimed has no time.
+            created: Some(history.created).filter(|time| *time != Time::default()),
+            restored_from: history.restored_from,
+            cluster: Some(self.id()),
+        }
     }
 
     /// For the metric of its age.

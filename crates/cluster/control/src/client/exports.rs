@@ -1,16 +1,18 @@
 //! Exporting a service, and making new services of exports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io::{self, Read, Write};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use futures::{Stream, TryStreamExt, stream};
 use image::BlobStore;
 use image::bundle::Header;
 use tokio::time::timeout;
+use tokio_util::io::{StreamReader, SyncIoBridge};
 use wire::witness::Position;
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -42,11 +44,34 @@ pub(super) fn request(at_least: Option<Position>) -> Request {
     Request { route: "export", body: serde_json::json!(at_least), timeout: CALL_TIMEOUT }
 }
 
-pub(super) fn pieces(Opened { source, node, body, .. }: Opened) -> impl Stream<Item = Result<Bytes>> {
+pub(super) fn pieces(Opened { source, node, body, .. }: Opened) -> impl Stream<Item = Result<Bytes>> + Send {
     // The best copy first makes a whole image of its own.
     let pause = if matches!(source, Source::Primary(_)) { CALL_TIMEOUT } else { SLOW_TIMEOUT };
+    pieces_from(node, body, pause)
+}
+
+/// Another thread must read it. It fails after a `pause`.
+pub(super) fn reader(
+    sender: impl Display + Copy + Send + Sync,
+    body: Body,
+    pause: Duration,
+) -> impl Read + Send {
+    blocking(pieces_from(sender, body, pause))
+}
+
+pub(super) fn blocking(pieces: impl Stream<Item = Result<Bytes>> + Send) -> impl Read + Send {
+    SyncIoBridge::new(StreamReader::new(Box::pin(
+        pieces.map_err(|error| io::Error::other(format!("{error:#}"))),
+    )))
+}
+
+fn pieces_from(
+    sender: impl Display + Copy + Send + Sync,
+    body: Body,
+    pause: Duration,
+) -> impl Stream<Item = Result<Bytes>> + Send {
     stream::try_unfold(body.into_data_stream(), move |mut rest| async move {
-        let broken = || format!("{node} broke off: try again");
+        let broken = || format!("{sender} broke off: try again");
         let piece = timeout(pause, rest.try_next()).await.with_context(broken)?.with_context(broken)?;
         Ok(piece.map(|piece| (piece, rest)))
     })

@@ -3,6 +3,7 @@
 //! Decisions go to a control daemon. Files, logs and questions about the present go straight to the
 //! nodes, and so work without the control plane.
 
+mod archives;
 mod backups;
 mod blobs;
 mod claims;
@@ -13,6 +14,7 @@ mod launch;
 mod logs;
 pub(crate) mod namesakes;
 mod page;
+mod points;
 mod primary;
 mod probations;
 mod reclaiming;
@@ -30,6 +32,7 @@ use std::time::Duration;
 
 pub use self::resuming::ChangedMeanwhile;
 use anyhow::{Context, Result, anyhow};
+pub use archives::ArchivedPoint;
 use axum::http::Method;
 pub use backups::Particulars;
 pub use blobs::Stock;
@@ -37,6 +40,7 @@ pub use exports::Import;
 use futures::future::select_ok;
 pub use launch::{Launch, Launched};
 pub use logs::LogReader;
+pub use points::OpenedPoint;
 pub use primary::Primary;
 pub use replicas::Source;
 pub use revisions::FailedStart;

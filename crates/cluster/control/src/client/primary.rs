@@ -103,7 +103,7 @@ impl Primary {
 }
 
 /// If none answers, the `primary`'s failure is the one to tell: the others only say that they are not the primary.
-async fn first_answer<T>(
+pub(super) async fn first_answer<T>(
     mut asks: FuturesUnordered<impl Future<Output = (NodeId, Result<T, Failure>)>>,
     primary: Option<NodeId>,
 ) -> Result<T, Failure> {

@@ -118,6 +118,9 @@ impl Cluster {
         }
         let (log_end, reserve) =
             (self.log_page(fleet, service, PAST_ANY_LOG).await.map_or(0, |logs| logs.end), service.reserve);
+        if replacement.is_some() || matches!(change, Change::Stop | Change::Restart) {
+            self.mark_present(fleet, service).await;
+        }
         let grace = grace_for(service, finished, asked_grace);
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;

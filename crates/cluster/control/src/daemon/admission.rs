@@ -116,6 +116,7 @@ fn place(
             reserve,
             connect_to: contents.connect_to.clone(),
             labels: contents.labels.clone(),
+            archive: contents.archive,
             cpu,
             asked_cpu: contents.program.cpu_features.clone(),
             started: false,

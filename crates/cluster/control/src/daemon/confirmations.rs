@@ -39,6 +39,11 @@ async fn unconfirmed(
         let fleet = &view.mirror.borrow().fleet;
         daemons.extend(fleet.nodes.iter().map(|(name, node)| (Some(Identity::from(*name)), node.agent)));
         daemons.extend(fleet.gateways.iter().map(|(name, at)| (Some((*name).into()), second_port(*at))));
+        let archives = fleet.archives.iter();
+        daemons.extend(
+            archives
+                .filter_map(|(name, it)| Some((Some(Identity::new(Role::Archive, name).ok()?), it.address))),
+        );
     }
     daemons.retain(|(name, _)| !name.is_some_and(|it| it == holder || own.revoked().contains(it)));
     let asks = futures::stream::iter(daemons).map(|(name, address)| objection(&own, holder, name, address));

@@ -8,6 +8,7 @@ mod addresses;
 mod admission;
 mod api;
 mod archive;
+mod archives;
 mod backups;
 mod changes;
 mod commands;
@@ -79,6 +80,7 @@ pub async fn run(
         routes.for_operators.merge(confirmations::routes(api.clone(), &cluster, credentials.clone()));
     routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
     routes.for_viewers = routes.for_viewers.merge(operators::for_viewers(api.clone()));
+    routes.for_archives = archives::routes(api.clone());
     routes.for_members = Some(holders::for_members(api.clone(), credentials.clone()));
     let shared_keys = &SharedKeys::load(home.credentials_folder(), data);
     routes.for_operators = routes.for_operators.merge(key_sharing::for_operators(shared_keys.clone()));

@@ -52,13 +52,7 @@ pub fn routes(api: Api, credentials: Credentials, history: Arc<History>) -> Rout
         .route("/v1/targets/nodes", get(node_targets))
         .route("/v1/targets/gateways", get(gateway_targets))
         .with_state(observer);
-    Routes {
-        for_operators: Router::new(),
-        for_viewers,
-        for_onlookers,
-        for_control_daemons: Router::new(),
-        for_members: None,
-    }
+    Routes { for_viewers, for_onlookers, ..Routes::default() }
 }
 
 fn file(kind: &'static str, text: &'static str) -> MethodRouter<Arc<Observer>> {

@@ -1,6 +1,7 @@
 //! The fleet as plain data: what should run where, what the nodes say does, and what follows from the two.
 
 pub mod ahead;
+pub mod archives;
 mod cpu;
 mod node;
 pub mod parts;
@@ -34,6 +35,8 @@ pub struct Fleet {
     #[serde(default)]
     pub maintained: BTreeMap<NodeId, Maintenance>,
     pub gateways: BTreeMap<GatewayId, SocketAddr>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub archives: BTreeMap<String, archives::Archive>,
     pub services: BTreeMap<ServiceId, Service>,
     /// Of the nodes that are alive. A node's reports vanish with its lease.
     pub reports: BTreeMap<NodeId, Reports>,
@@ -185,6 +188,7 @@ impl Fleet {
             cordoned: self.cordoned.clone(),
             maintained: self.maintained.clone(),
             gateways: self.gateways.clone(),
+            archives: self.archives.clone(),
             reports: self.reports.iter().map(narrow).collect(),
             services,
             ahead,

@@ -111,7 +111,9 @@ impl Front {
                 Err(error) => Err(error),
             },
             Role::Node | Role::Gateway => relay::serve(self.clone(), holder, from, stream).await,
-            Role::Admin | Role::Monitor | Role::Viewer => bail!("{holder} has no business with etcd"),
+            Role::Admin | Role::Monitor | Role::Viewer | Role::Archive => {
+                bail!("{holder} has no business with etcd")
+            }
         };
         if let Err(error) = ending {
             tracing::debug!(%holder, "a connection broke: {error:#}");

@@ -121,6 +121,7 @@ pub fn cut_to_size<T: Bounded>(sender: impl std::fmt::Display, claim: T) -> T {
 }
 
 /// What a daemon serves, by who may ask for it.
+#[derive(Default)]
 pub struct Routes {
     pub for_operators: Router,
     /// For viewers too. They change nothing, and give no program's command, environment, log, files or memory.
@@ -129,13 +130,16 @@ pub struct Routes {
     pub for_onlookers: Router,
     /// For control daemons alone.
     pub for_control_daemons: Router,
+    /// For archives alone.
+    pub for_archives: Router,
     /// For nodes and gateways alone.
     pub for_members: Option<Router>,
 }
 
 /// A handler can take its caller's [`Identity`] as an [`Extension`].
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
-    let Routes { for_operators, for_viewers, for_onlookers, for_control_daemons, for_members } = routes;
+    let Routes { for_operators, for_viewers, for_onlookers, for_control_daemons, for_archives, for_members } =
+        routes;
     let for_control_daemons = for_control_daemons.merge(for_onlookers.clone());
     let for_viewers = for_viewers.merge(for_onlookers.clone());
     let all = for_operators.merge(for_viewers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
@@ -145,7 +149,7 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
         let acceptor = TlsAcceptor::from(credentials.server_config());
         let (all, for_viewers, for_onlookers) = (all.clone(), for_viewers.clone(), for_onlookers.clone());
         let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
-        let for_control_daemons = for_control_daemons.clone();
+        let (for_control_daemons, for_archives) = (for_control_daemons.clone(), for_archives.clone());
         async move {
             let from = stream.peer_addr();
             let (peer, stream) = identify(&acceptor, stream).await?;
@@ -157,6 +161,7 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
                 (Role::Viewer, _) => for_viewers,
                 (Role::Monitor, _) => for_onlookers,
                 (Role::Control, _) => for_control_daemons,
+                (Role::Archive, _) => for_archives,
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),
             };

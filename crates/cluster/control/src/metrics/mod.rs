@@ -162,6 +162,8 @@ pub fn of_control(
     let intervals =
         backups.map(|(labels, it)| (labels, Gauge(it.every.map_or(DAY, |every| every.as_secs()))));
     scrape.add("service_backup_interval_seconds", "Its `backup --every`, or else a day.", intervals);
+    let lapses = services.iter().map(|it| (labels(it), flag(it.archive_trouble.is_some())));
+    scrape.add("service_archive_behind", "Whether it has `--archive`, and gets no points.", lapses);
 
     let nodes = NodeStatus::all(fleet);
     let labels = |node: &NodeStatus| vec![("node", node.name.to_string())];

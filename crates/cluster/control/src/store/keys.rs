@@ -33,6 +33,8 @@ pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 pub const NETWORKS: Folder = Folder("understudy/fleet/networks/");
 /// The last backup of each service, by its name.
 pub const BACKUPS: Folder = Folder("understudy/fleet/backups/");
+/// By name.
+pub const ARCHIVES: Folder = Folder("understudy/fleet/archives/");
 pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
 pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");

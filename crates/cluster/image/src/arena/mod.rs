@@ -189,6 +189,10 @@ impl Arena {
         self.horizons()[0]
     }
 
+    pub fn set_archives_horizon(&self, index: u64) {
+        self.horizons[1].store(index, Ordering::Relaxed);
+    }
+
     pub fn set_horizon(&self, index: u64) {
         self.horizons[0].store(index, Ordering::Relaxed);
     }

@@ -210,6 +210,7 @@ impl Image {
         finished.into_iter().for_each(|import| self.contents.arena.dispose(import));
         self.reach(index);
         (self.settled, self.lineage) = (index, Lineage::new());
+        self.born = if since == 0 { index } else { self.born };
         self.contents.arena.set_horizon(index);
         Ok(Some(index))
     }

@@ -3,6 +3,7 @@
 mod assemblies;
 mod backup;
 mod checkpoints;
+mod digest;
 mod files;
 mod import;
 mod layout;
@@ -43,6 +44,8 @@ pub struct Image {
     index: u64,
     settled: u64,
     lineage: Lineage,
+    /// The index of the last whole import. All pages count as changed then.
+    born: u64,
     /// The last two epochs in a row whose indexes had others between them.
     leap: Range<u64>,
     open: OpenPages,
@@ -72,6 +75,7 @@ impl Image {
             index: 0,
             settled: 0,
             lineage: Lineage::new(),
+            born: 0,
             leap: 0..0,
             open: OpenPages::default(),
             outbox: Outbox::default(),
@@ -224,6 +228,18 @@ impl Image {
         }
         self.outbox.undo.rewind(&mut view);
         Export::new(view, self.settled_files(), since, self.settled)
+    }
+
+    /// Otherwise an export since that index has everything.
+    pub fn knows_changes_since(&self, index: u64) -> bool {
+        self.born <= index
+    }
+
+    /// As `export`. Pages keep later changes apart from earlier ones, so that the next has no line too many.
+    pub fn export_for_archive(&self, since: u64) -> Export {
+        let export = self.export(since);
+        self.contents.arena.set_archives_horizon(self.settled);
+        export
     }
 
     pub(crate) fn settled_files(&self) -> Files {

@@ -26,6 +26,7 @@ const READ_BACK: u64 = 1 << 30;
 const MOST_PENDING: usize = 16;
 const FIRST_RECORD: RecordKey = RecordKey::first(Kind(0));
 const END_OF_RECORDS: RecordKey = RecordKey { kind: Kind(u8::MAX), id: u64::MAX, part: u64::MAX };
+pub(super) const ALL_RECORDS: Range<RecordKey> = FIRST_RECORD..END_OF_RECORDS;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Region {
@@ -200,7 +201,7 @@ impl Image {
     }
 
     /// A page of zeros adds nothing, since one replica may keep it and another not.
-    fn checksum(&self, region: &Region) -> u64 {
+    pub(super) fn checksum(&self, region: &Region) -> u64 {
         match region {
             Region::Pages { object, pages } => {
                 let pages = self.contents.frames(*object, pages.clone()).map(|(page, it)| (page, it.bytes()));

@@ -35,6 +35,10 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/samples", get(samples))
         .route("/v1/replicas/{id}/details", get(details))
         .with_state(agent.clone());
+    let for_archives = Router::new()
+        .route("/v1/replicas/{id}/point", get(commit_for_point).post(point))
+        .route("/v1/replicas/{id}/point/blob", post(blob_of_point))
+        .with_state(agent.clone());
     let for_operators = Router::new()
         .route("/v1/blobs", post(upload))
         .route("/v1/trees/capture", post(capture_tree))
@@ -60,13 +64,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
-    Routes {
-        for_operators,
-        for_viewers,
-        for_onlookers,
-        for_control_daemons: Router::new(),
-        for_members: None,
-    }
+    Routes { for_operators, for_viewers, for_onlookers, for_archives, ..Routes::default() }
 }
 
 impl Agent {
@@ -76,6 +74,37 @@ impl Agent {
     ) -> Answer<T> {
         self.ask(call).await.map(Json).map_err(Failure::refused)
     }
+
+    async fn ask_for_archive<T: Send + 'static>(
+        &self,
+        id: String,
+        call: impl FnOnce(&crate::Node, ServiceId) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let service = id.parse()?;
+        self.ask(move |node| node.require_archived(service).and_then(|()| call(node, service))).await
+    }
+}
+
+async fn commit_for_point(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Position> {
+    Ok(Json(agent.ask_for_archive(id, crate::Node::commit).await?))
+}
+
+async fn point(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(request): Json<hosting::points::Request>,
+) -> Result<Body, Failure> {
+    let point = agent.ask_for_archive(id, move |node, service| node.point(service, request)).await?;
+    Ok(https::body_from(agent.node.in_turns(point)))
+}
+
+async fn blob_of_point(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(blob): Json<ContentHash>,
+) -> Result<Body, Failure> {
+    let blob = agent.ask_for_archive(id, move |node, service| node.blob_of(service, blob)).await?;
+    Ok(https::body_from(agent.node.in_turns(blob)))
 }
 
 async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {

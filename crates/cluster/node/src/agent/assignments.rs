@@ -166,6 +166,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         reserve: 0,
         connect_to: assignment.spec.connect_to,
         labels: assignment.spec.labels,
+        archive: None,
         cpu: Default::default(),
         asked_cpu: None,
         started: placement.generation > 1,

@@ -54,10 +54,31 @@ impl Node {
 
     /// A pipe from which the export can be read, if the replica has come as far as `at_least`.
     pub fn export(&self, service: ServiceId, at_least: Option<Position>) -> Result<File> {
+        self.ask_for_stream(service, Question::Export { at_least })
+    }
+
+    /// The same for a point for the archive.
+    pub fn point(&self, service: ServiceId, request: hosting::points::Request) -> Result<File> {
+        self.ask_for_stream(service, Question::Point(request))
+    }
+
+    /// An archive may read only the services that an operator has given to it.
+    pub fn require_archived(&self, service: ServiceId) -> Result<()> {
+        let assignment = self.0.hosted(service)?.assignment();
+        ensure!(assignment.spec.archive.is_some(), "{} has no --archive", assignment.name);
+        Ok(())
+    }
+
+    /// Only one of the service's own.
+    pub fn blob_of(&self, service: ServiceId, blob: ContentHash) -> Result<image::Blob> {
+        Ok(self.0.blobs.portion(service)?.store().open_blob(blob)?)
+    }
+
+    fn ask_for_stream(&self, service: ServiceId, question: Question) -> Result<File> {
         let (reader, writer) = std::io::pipe()?;
         // It only saves system calls.
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
-        self.0.hosted(service)?.ask(Question::Export { at_least }, Some(writer.as_fd()))?;
+        self.0.hosted(service)?.ask(question, Some(writer.as_fd()))?;
         Ok(OwnedFd::from(reader).into())
     }
 

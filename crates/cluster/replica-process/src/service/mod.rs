@@ -5,6 +5,7 @@ mod files;
 mod founding;
 mod missing_files;
 mod operator;
+mod points;
 mod questions;
 mod suspect;
 mod whole_log;

@@ -64,6 +64,10 @@ impl Service {
                 self.export(at_least, file.context("nowhere to write")?.into(), replica)?;
                 Answer::Done
             }
+            Question::Point(request) => {
+                self.send_point(request, file.context("nowhere to write")?.into(), replica)?;
+                Answer::Done
+            }
             Question::Details => Answer::Details(self.details(replica.clock.now())?),
             Question::Surviving => Answer::Surviving(self.surviving(replica)),
             Question::Snapshot => {

@@ -66,6 +66,10 @@ struct Piece {
 }
 
 impl Crashes {
+    pub fn has_any(&self) -> bool {
+        !self.writing.is_empty()
+    }
+
     pub fn has(&self, tid: Tid) -> bool {
         !self.writing.is_empty() && self.writing.contains_key(&tid)
     }

@@ -6,9 +6,10 @@
 use abi::{SigInfo, Signal};
 use linux_raw_sys::general::{SI_QUEUE, SI_TKILL, SI_USER};
 use serde::{Deserialize, Serialize};
-use state::Table;
+use state::{Kind, LoadError, RecordSource, Saved, Table};
 
 use super::{ExitStatus, Pid, Tid};
+use crate::dump::crash::Crashes;
 use crate::fs::Timestamp;
 use crate::signal::DEFAULT_HANDLER;
 use crate::{Host, Kernel};
@@ -80,6 +81,14 @@ impl Main {
     fn named(&self) -> Option<Pid> {
         self.pid_file.get(&0)?.named
     }
+}
+
+/// Whether a saved program has ended or is sure to, or has a process that is crashing. It loads only a few rows.
+pub fn is_ending(records: &dyn RecordSource) -> Result<bool, LoadError> {
+    const THREADS: Kind = Kind(9);
+    Ok(records.records(THREADS).next().is_none()
+        || Main::load(records)?.ending.get(&0).is_some_and(|it| it.weight == Weight::Final)
+        || Crashes::load(records)?.has_any())
 }
 
 impl ExitStatus {

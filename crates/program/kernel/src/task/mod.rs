@@ -27,6 +27,7 @@ pub(crate) use self::capabilities::{Capabilities, CapabilitySet};
 pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
+pub use self::main_process::is_ending;
 pub(crate) use self::personality::Personality;
 pub use self::segments::LOCAL_SEGMENTS;
 pub(crate) use self::segments::SegmentTables;

@@ -104,7 +104,7 @@ impl Lab {
                 daemon.args(["--grace=1s", "--settle=2s"].iter().filter(|_| self.layout().impatient));
                 daemon.args(&self.layout().control_flags);
             }
-            Machine::Node(_) | Machine::Etcd(_) => {}
+            Machine::Node(_) | Machine::Etcd(_) | Machine::Archive(_) => {}
         }
         if matches!(machine, Machine::Node(_)) && (self.layout().instrumented || self.layout().traced) {
             daemon.arg("--commit-traces").arg(self.traces());
@@ -130,7 +130,9 @@ impl Lab {
             self.announce(machine)?;
         }
         let is_control_plane = matches!(machine, Machine::Etcd(_) | Machine::Control(_));
-        if !matches!(machine, Machine::Node(_)) && (!is_control_plane || self.layout().nodes > FEW_NODES) {
+        if !matches!(machine, Machine::Node(_) | Machine::Archive(_))
+            && (!is_control_plane || self.layout().nodes > FEW_NODES)
+        {
             self.processes(machine).into_iter().for_each(put_before_nodes);
         }
         if machine == Machine::Clients {
@@ -186,6 +188,7 @@ impl Lab {
             };
             if nodes == all_nodes
                 && fleet.controller.is_some()
+                && fleet.archives.len() == usize::from(self.layout().archive)
                 && healthy.count() == gateways.len()
                 && is_routed()
             {
@@ -222,6 +225,7 @@ fn role(machine: Machine) -> Option<Role> {
         Machine::Gateway(_) => Some(Role::Gateway),
         Machine::Etcd(_) => Some(Role::Etcd),
         Machine::Control(_) => Some(Role::Control),
+        Machine::Archive(_) => Some(Role::Archive),
         Machine::Clients => None,
     }
 }

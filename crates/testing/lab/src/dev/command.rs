@@ -72,7 +72,7 @@ enum Command {
     /// Kill, pause, slow or cut off machines, or bring them back
     Fault {
         action: Action,
-        /// A node n1.., rack r1.., gateway g1.., etcd member e1.. or control daemon c1..; or all of a
+        /// A node n1.., rack r1.., gateway g1.., etcd member e1.., control daemon c1.. or the archive a1; or all of a
         /// kind: nodes, gateways, etcd, control. A rack includes every kind of machine in it
         #[arg(required = true)]
         targets: Vec<Target>,
@@ -113,6 +113,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
                 racks,
                 gateways,
                 gateway_threads,
+                archive: true,
                 bgp,
                 blocks: !no_blocks,
                 link_mbit,

@@ -22,6 +22,11 @@ pub struct Layout {
     pub nodes: u16,
     pub racks: u16,
     pub gateways: u16,
+    /// Whether it has an archive, `a1`, which is in no rack.
+    // `dev up` has one. It is off here because most tests would only wait for one more machine. Turn it on for
+    // `--archive`. See journal/archive.md.
+    #[serde(default)]
+    pub archive: bool,
     /// How many threads of each gateway forward.
     pub gateway_threads: u8,
     /// Whether the clients' router is BIRD, which the gateways announce themselves to, and not `understudy route`.
@@ -74,6 +79,7 @@ impl Default for Layout {
             nodes: 6,
             racks: 3,
             gateways: 2,
+            archive: false,
             gateway_threads: 1,
             bgp: false,
             blocks: false,
@@ -110,6 +116,7 @@ impl Layout {
             .chain(numbered(Machine::Control, QUORUM_SIZE))
             .chain(numbered(Machine::Gateway, self.gateways))
             .chain(numbered(Machine::Node, self.nodes))
+            .chain(numbered(Machine::Archive, self.archive.into()))
             .collect()
     }
 
@@ -158,6 +165,7 @@ pub enum Machine {
     Gateway(u16),
     Etcd(u16),
     Control(u16),
+    Archive(u16),
     /// Where clients and the operator's commands run.
     Clients,
 }
@@ -175,6 +183,7 @@ impl Machine {
             Self::Gateway(number) => 0x100 + number,
             Self::Etcd(number) => 0x200 + number,
             Self::Control(number) => 0x300 + number,
+            Self::Archive(number) => 0x400 + number,
             Self::Node(number) => 0x1000 + number,
         };
         let [high, low] = host.to_be_bytes();
@@ -195,6 +204,7 @@ impl fmt::Display for Machine {
             Self::Gateway(number) => write!(out, "g{number}"),
             Self::Etcd(number) => write!(out, "e{number}"),
             Self::Control(number) => write!(out, "c{number}"),
+            Self::Archive(number) => write!(out, "a{number}"),
             Self::Clients => out.write_str("clients"),
         }
     }
@@ -253,6 +263,7 @@ impl FromStr for Target {
             ("g", Ok(number)) => Machine::Gateway(number).into(),
             ("e", Ok(number)) => Machine::Etcd(number).into(),
             ("c", Ok(number)) => Machine::Control(number).into(),
+            ("a", Ok(number)) => Machine::Archive(number).into(),
             ("r", Ok(number)) => Self::Rack(number),
             _ if text == "clients" => Machine::Clients.into(),
             _ if text == "etcd" => Self::Etcd,
@@ -260,7 +271,7 @@ impl FromStr for Target {
             _ if text == "nodes" => Self::Nodes,
             _ if text == "gateways" => Self::Gateways,
             _ => anyhow::bail!(
-                "name a node (n1), rack (r1), gateway (g1), etcd member (e1) or control daemon (c1), \
+                "name a node (n1), rack (r1), gateway (g1), etcd member (e1), control daemon (c1) or the archive (a1), \
                  or all of a kind: etcd, control, nodes, gateways"
             ),
         })

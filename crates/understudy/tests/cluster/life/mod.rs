@@ -16,6 +16,7 @@ mod out_of_touch;
 mod overlapping;
 mod own_files;
 mod restores;
+mod rewinds;
 mod rollouts;
 mod slips;
 mod stopping;

@@ -76,10 +76,16 @@ impl Door {
             Kind::Node(_) | Kind::ReplicaLinks | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
-            Kind::Agent => &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control],
-            Kind::Control => {
-                &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control, Role::Node, Role::Gateway]
-            }
+            Kind::Agent => &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control, Role::Archive],
+            Kind::Control => &[
+                Role::Admin,
+                Role::Viewer,
+                Role::Monitor,
+                Role::Control,
+                Role::Node,
+                Role::Gateway,
+                Role::Archive,
+            ],
             Kind::EtcdPeers => &[Role::Etcd],
             Kind::EtcdClients => &[Role::Control, Role::Etcd, Role::Node, Role::Gateway],
             Kind::GatewayHealth | Kind::GatewayRank | Kind::Joining => &Role::ALL,
@@ -91,6 +97,7 @@ impl Door {
             Machine::Node(_) => Role::Node,
             Machine::Gateway(_) => Role::Gateway,
             Machine::Control(_) => Role::Control,
+            Machine::Archive(_) => Role::Archive,
             Machine::Etcd(_) | Machine::Clients => Role::Etcd,
         }
     }

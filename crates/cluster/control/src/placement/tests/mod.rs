@@ -106,6 +106,7 @@ impl World {
                     reserve,
                     connect_to: Vec::new(),
                     labels: Default::default(),
+                    archive: None,
                     cpu,
                     asked_cpu: None,
                     started: false,

@@ -1,0 +1,291 @@
+//! One name's folder, and adding to it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{ErrorKind, Read};
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use control::archiving::Occasion;
+use control::client::Particulars;
+use control::time::Time;
+use hosting::points::{Cover, Incoming, Last, Needs};
+use model::{ProgramState, ServiceId, ServiceName};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use state::ContentHash;
+use vault::{SealedFiles, Unnamed};
+use wire::witness::Position;
+
+use crate::entry::{Entry, Kind};
+use crate::shared::lock;
+use crate::timeline::{Timeline, covered};
+
+const HISTORIES: &str = "histories";
+const BLOBS: &str = "blobs";
+const BLOB_PIECE: u64 = 1 << 20;
+
+/// The first piece of a point's file. An export's chunks follow it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub time: Time,
+    /// A step's: the time of the point before it.
+    pub follows: Option<Time>,
+    pub position: Position,
+    pub digest: Option<u64>,
+    /// The blobs that hold its [`Needs`], and the latest list of [claimed](Cover::claimed) files.
+    pub needs: ContentHash,
+    pub claimed: Option<ContentHash>,
+    /// The `--archive` that the service had then.
+    pub asked: Duration,
+    /// How much history to keep. It comes down to a shorter `--archive` only as time passes, so that a slip can be undone.
+    pub keep: Duration,
+    pub revision: u64,
+    pub program: ProgramState,
+    /// The latest point, up to this one, in which the program ran and was not crashing.
+    pub last_alive: Option<Time>,
+    pub particulars: Particulars,
+}
+
+/// What the archive itself knows of a point that is coming.
+pub struct Arrival {
+    pub time: Time,
+    pub lag: Duration,
+    pub particulars: Particulars,
+}
+
+pub struct History {
+    pub files: Arc<SealedFiles>,
+    pub folder: PathBuf,
+    timeline: Mutex<Timeline>,
+    /// The next point brings these again, which mends the earlier ones too.
+    damaged_blobs: Mutex<BTreeSet<ContentHash>>,
+    /// Whether any has been found since a point last listed its needs.
+    wants_needs: AtomicBool,
+}
+
+pub fn names_in(files: &SealedFiles) -> Result<Vec<ServiceName>> {
+    vault::names_in(&files.path().join(HISTORIES), |name| name.parse().ok())
+}
+
+impl History {
+    /// It is empty until it has been [scanned](Self::scan).
+    pub fn new(files: Arc<SealedFiles>, name: ServiceName) -> Self {
+        let folder = files.path().join(HISTORIES).join(name.as_str());
+        Self {
+            files,
+            folder,
+            timeline: Mutex::default(),
+            damaged_blobs: Mutex::default(),
+            wants_needs: false.into(),
+        }
+    }
+
+    pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        lock(&self.timeline)
+    }
+
+    /// An operator may have deleted files, or put some back.
+    pub fn scan(&self) -> Result<()> {
+        let mut timeline = self.timeline();
+        let with_size = |entry| {
+            let size = timeline.files.get(&entry).copied();
+            (entry, size.unwrap_or_else(|| fs::metadata(self.path(entry)).map_or(0, |it| it.len())))
+        };
+        timeline.files = vault::names_in(&self.folder, Entry::named)?.into_iter().map(with_size).collect();
+        let Timeline { files, damaged } = &mut *timeline;
+        damaged.retain(|entry, _| files.contains_key(entry));
+        Ok(())
+    }
+
+    pub fn path(&self, entry: Entry) -> PathBuf {
+        self.folder.join(entry.file_name())
+    }
+
+    pub fn path_of_blob(&self, blob: ContentHash) -> PathBuf {
+        self.folder.join(BLOBS).join(self.files.name_for(blob).to_string())
+    }
+
+    /// The latest point's label, if a step of the service may follow that.
+    pub fn tip(&self, service: ServiceId) -> Result<Option<Label>> {
+        let ends = || {
+            let timeline = self.timeline();
+            timeline.footing(service).zip(timeline.points().next_back())
+        };
+        if ends().is_some_and(|(base, last)| !self.path(base).exists() || !self.path(last).exists()) {
+            self.scan()?;
+        }
+        let Some((_, last)) = ends() else { return Ok(None) };
+        match self.label(last) {
+            Err(_) if !self.timeline().is_sound(last) => Ok(None),
+            label => label.map(Some),
+        }
+    }
+
+    /// What to ask a replica with.
+    pub fn last(&self, tip: &Label) -> Last {
+        Last { position: tip.position, needs: Some(tip.needs).filter(|_| !self.wants_needs.load(Relaxed)) }
+    }
+
+    /// `fetch` opens a base file that the point needs.
+    pub fn add<R: Read>(
+        &self,
+        (mut point, tip): (Incoming<impl Read>, Option<&Label>),
+        Arrival { time: now, lag, mut particulars }: Arrival,
+        mut fetch: impl FnMut(ContentHash) -> Result<R>,
+    ) -> Result<(Entry, Label)> {
+        let Cover { position, is_whole, needs, digest, ref claimed, revision, ref program, is_ending } =
+            point.cover;
+        let claimed = claimed
+            .as_ref()
+            .map(|blobs| anyhow::Ok((serde_json::to_vec(blobs)?, blobs.clone())))
+            .transpose()?;
+        let new_needs = point.needs.as_deref().map(serde_json::from_slice::<Needs>).transpose()?;
+        let asked = new_needs
+            .as_ref()
+            .map_or(tip.map(|it| it.asked), |it| it.spec.archive)
+            .context("the point has no --archive")?;
+        // After a clock has been set back, the newest point must not pass for the oldest.
+        let time =
+            self.timeline().files.keys().next_back().map_or(now, |last| now.max(Time(last.time.0 + 1)));
+        let lag = u32::try_from((lag + time.since(now)).as_millis()).unwrap_or(u32::MAX);
+        let kind = if is_whole { Kind::Base } else { Kind::Step };
+        let entry = Entry { time, kind, service: particulars.id, lag };
+        particulars.has_ended = Some(is_ending);
+        let label = Label {
+            time,
+            follows: tip.filter(|_| !is_whole).map(|it| it.time),
+            position,
+            digest,
+            needs,
+            claimed: claimed.as_ref().map(|(list, _)| hash(list)).or(tip.and_then(|it| it.claimed)),
+            asked,
+            keep: tip.map_or(asked, |it| it.keep.saturating_sub(covered(it.time, time)).max(asked)),
+            revision,
+            program: program.clone(),
+            last_alive: if is_ending { tip.and_then(|it| it.last_alive) } else { Some(time) },
+            particulars,
+        };
+
+        // The replica holds a view until all of it has been read, so the base files come afterwards.
+        let mut file = self.begin(&label)?;
+        while let Some(chunk) = point.next_chunk()? {
+            file.push(&chunk)?;
+        }
+        let has_needs = point.needs.is_some();
+        for (list, blobs) in point.needs.zip(new_needs.map(|it| it.blobs)).into_iter().chain(claimed) {
+            blobs.into_iter().try_for_each(|blob| self.keep_blob(blob, || fetch(blob)))?;
+            self.keep_blob(hash(&list), || Ok(&list[..]))?;
+        }
+        self.finish(file, entry)?;
+        self.wants_needs.fetch_and(!has_needs, Relaxed);
+        Ok((entry, label))
+    }
+
+    pub fn begin(&self, label: &Label) -> Result<Unnamed<'_>> {
+        let mut file = self.files.create()?;
+        file.push(&serde_json::to_vec(label)?).map(|()| file)
+    }
+
+    pub fn finish(&self, mut file: Unnamed, entry: Entry) -> Result<()> {
+        let size = file.sync()?;
+        file.name(&self.path(entry))?;
+        self.timeline().files.insert(entry, size);
+        Ok(())
+    }
+
+    pub fn mark(&self, entry: Entry) -> Result<()> {
+        self.finish(self.files.create()?, entry)
+    }
+
+    /// Marks the last point in which the program ran, if it has ended or been changed between two that follow each other.
+    pub fn mark_between(&self, earlier: &Label, later: &Label) -> Result<()> {
+        let occasion = match (&earlier.program, &later.program) {
+            (ProgramState::Starting | ProgramState::Exited(_), _) => return Ok(()),
+            (_, ProgramState::Exited(_)) if earlier.revision != later.revision => Occasion::Stop,
+            _ if earlier.revision != later.revision => Occasion::Update,
+            (before, now) if before != now => Occasion::Crash,
+            _ => return Ok(()),
+        };
+        let point = earlier.last_alive.and_then(|time| self.timeline().choose(Some(time)));
+        point.map_or(Ok(()), |point| self.mark(point.of_kind(Kind::Mark(occasion))))
+    }
+
+    /// A control daemon has said so.
+    pub fn end(&self, service: ServiceId, now: Time) -> Result<()> {
+        let last = self.timeline().points_of(service).next_back();
+        let end = |last: Entry| Entry {
+            time: now.max(last.time),
+            kind: Kind::Mark(Occasion::End),
+            service,
+            lag: 0,
+        };
+        last.map_or(Ok(()), |last| self.mark(end(last)))
+    }
+
+    fn keep_blob<R: Read>(&self, blob: ContentHash, open: impl FnOnce() -> Result<R>) -> Result<()> {
+        let path = self.path_of_blob(blob);
+        if path.try_exists()? && !lock(&self.damaged_blobs).contains(&blob) {
+            return Ok(());
+        }
+        let (mut contents, mut file, mut hasher) = (open()?, self.files.create()?, blake3::Hasher::new());
+        let mut piece = Vec::new();
+        while contents.by_ref().take(BLOB_PIECE).read_to_end(&mut piece)? > 0 {
+            hasher.update(&piece);
+            file.push(&std::mem::take(&mut piece))?;
+        }
+        ensure!(hasher.finalize() == blob.0, "the base file {blob} came damaged");
+        file.name(&path)?;
+        lock(&self.damaged_blobs).remove(&blob);
+        Ok(())
+    }
+
+    /// Gives each piece of a blob to `take`, and fails unless they add up to it.
+    pub fn read_blob(&self, blob: ContentHash, mut take: impl FnMut(&[u8])) -> Result<()> {
+        let (path, mut hasher) = (self.path_of_blob(blob), blake3::Hasher::new());
+        let mut read = || {
+            for piece in self.files.read(path.clone())? {
+                let piece = piece?;
+                hasher.update(&piece);
+                take(&piece);
+            }
+            ensure!(hasher.finalize() == blob.0, "{} is damaged or cut off", path.display());
+            Ok(())
+        };
+        read().inspect_err(|_| {
+            lock(&self.damaged_blobs).insert(blob);
+            self.wants_needs.store(true, Relaxed);
+        })
+    }
+
+    pub fn read_list<T: DeserializeOwned>(&self, blob: ContentHash) -> Result<T> {
+        let mut bytes = Vec::new();
+        self.read_blob(blob, |piece| bytes.extend_from_slice(piece))?;
+        serde_json::from_slice(&bytes).context("it is from a later release")
+    }
+
+    pub fn remove(&self, path: PathBuf) -> Result<()> {
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome.with_context(|| format!("can't delete {}", path.display())),
+        }
+    }
+
+    /// Only its keeper may, so that no point is on its way in.
+    pub fn remove_if_empty(&self) -> Result<bool> {
+        self.scan()?;
+        let is_empty = self.timeline().points().next().is_none();
+        if is_empty && self.folder.try_exists()? {
+            fs::remove_dir_all(&self.folder)?;
+        }
+        Ok(is_empty)
+    }
+}
+
+fn hash(bytes: &[u8]) -> ContentHash {
+    ContentHash(blake3::hash(bytes).into())
+}

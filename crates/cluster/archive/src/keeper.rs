@@ -1,0 +1,321 @@
+//! Each name has a thread that takes its points, and a second one while it checks. So none waits for another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use control::archiving::Duties;
+use control::client::OpenedPoint;
+use control::fleet::Service;
+use control::time::Time;
+use hosting::points::{Incoming, Request};
+use model::{NodeId, ServiceId, ServiceName};
+use tokio::sync::oneshot;
+use wire::witness::Position;
+
+use crate::entry::{Entry, REACH};
+use crate::history::{Arrival, History, Label};
+use crate::shared::{Shared, lock};
+
+/// Twice as many points would take a tenth more bytes, and half as many would leave no time for a failover.
+const POINT_EVERY: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// After so long, another backup is asked. One that makes a digest first reads the whole state.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+const TIME_FOR_A_DIGEST: Duration = Duration::from_secs(60);
+/// If points keep breaking off, the backups are left alone for so many times as long as the last was sending.
+const REST: u32 = 4;
+/// A point is checked against its digest at least this often. Each check reads all that the point stands on.
+const CHECK_EVERY: Duration = Duration::from_secs(3600);
+const EXPIRE_EVERY: Duration = Duration::from_secs(20);
+/// With less free space, no backup is asked to send what may have to be dropped.
+const LEAST_ROOM: u64 = 16 << 20;
+
+/// An operator waits for the time of a point that has yet to be begun.
+type Wish = oneshot::Sender<Result<Time, String>>;
+
+#[derive(Clone)]
+pub struct Keepers {
+    shared: Arc<Shared>,
+    all: Arc<Mutex<BTreeMap<ServiceName, Handle>>>,
+}
+
+struct Handle {
+    history: Arc<History>,
+    progress: Arc<Mutex<Progress>>,
+    wishes: mpsc::Sender<Wish>,
+    thread: JoinHandle<()>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The service that is being archived, and when it got its last point, or became a duty.
+    current: Option<(ServiceId, Instant)>,
+    failure: Option<String>,
+    /// Why the last check failed, if it did.
+    check_failure: Option<String>,
+    open: BTreeSet<ServiceId>,
+}
+
+pub struct Standing {
+    pub trouble: Option<(ServiceId, String)>,
+    pub open: BTreeSet<ServiceId>,
+}
+
+impl Keepers {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, all: Arc::default() }
+    }
+
+    /// Unless it has one.
+    pub fn start(&self, name: ServiceName) -> Result<()> {
+        let mut all = lock(&self.all);
+        if all.get(&name).is_some_and(|it| !it.thread.is_finished()) {
+            return Ok(());
+        }
+        let (history, progress) = (Arc::new(History::new(self.shared.files.clone(), name)), Arc::default());
+        let (wishes, wished) = mpsc::channel();
+        let keeper = Keeper {
+            name,
+            shared: self.shared.clone(),
+            history: history.clone(),
+            progress: Arc::clone(&progress),
+            backup: None,
+            has_broken_off: false,
+            next_point: Instant::now(),
+            next_check: Instant::now(),
+            check: None,
+        };
+        let thread = thread::Builder::new().name("keeper".into()).spawn(move || keeper.run(&wished))?;
+        all.insert(name, Handle { history, progress, wishes, thread });
+        Ok(())
+    }
+
+    pub fn history(&self, name: ServiceName) -> Arc<History> {
+        let kept = lock(&self.all).get(&name).map(|it| it.history.clone());
+        kept.unwrap_or_else(|| Arc::new(History::new(self.shared.files.clone(), name)))
+    }
+
+    pub async fn take_point(&self, name: ServiceName, service: ServiceId) -> Result<Time> {
+        let began = Instant::now();
+        // The operator may know of it sooner than this daemon does.
+        while !self.shared.duties().fleet.services.contains_key(&service) {
+            ensure!(began.elapsed() < POINT_EVERY, "{name} is not being archived");
+            tokio::time::sleep(control::time::POLL).await;
+        }
+        self.start(name)?;
+        let (wish, outcome) = oneshot::channel();
+        let _ = lock(&self.all).get(&name).map(|it| it.wishes.send(wish));
+        outcome.await.with_context(|| format!("{name} is not being archived"))?.map_err(anyhow::Error::msg)
+    }
+
+    pub fn standings(&self) -> Vec<Standing> {
+        let mut all = lock(&self.all);
+        let standing = |handle: &Handle| {
+            let Progress { current, failure, check_failure, open } = &*lock(&handle.progress);
+            let trouble = current.and_then(|(service, since)| {
+                let late = || failure.clone().unwrap_or_else(|| "a point is still on its way".to_owned());
+                let is_late = since.elapsed() > Duration::from_millis(REACH) + POINT_EVERY;
+                Some((service, is_late.then(late).or_else(|| check_failure.clone())?))
+            });
+            Standing { trouble, open: open.clone() }
+        };
+        all.retain(|_, it| !it.thread.is_finished());
+        all.values().map(standing).collect()
+    }
+}
+
+struct Keeper {
+    name: ServiceName,
+    shared: Arc<Shared>,
+    history: Arc<History>,
+    progress: Arc<Mutex<Progress>>,
+    /// The one that sent the last point.
+    backup: Option<NodeId>,
+    has_broken_off: bool,
+    next_point: Instant,
+    next_check: Instant,
+    check: Option<JoinHandle<Result<()>>>,
+}
+
+impl Keeper {
+    /// Ends once there is nothing to take, and nothing left to keep.
+    fn run(mut self, wishes: &mpsc::Receiver<Wish>) {
+        let _span = tracing::info_span!("archive", service = %self.name).entered();
+        while let Err(error) = self.history.scan() {
+            tracing::warn!("{error:#}");
+            thread::sleep(EXPIRE_EVERY);
+        }
+        lock(&self.progress).open = self.history.timeline().open();
+        let (mut wished, mut next_expiry) = (Vec::<Wish>::new(), Instant::now());
+        loop {
+            let duties = self.shared.duties();
+            let service = duties.fleet.service_named(self.name);
+            self.follow(service.map(|it| it.id));
+            if let Some(service) = service.filter(|_| !wished.is_empty() || Instant::now() >= self.next_point)
+            {
+                let outcome = self.take_point(&duties, service).map_err(|error| format!("{error:#}"));
+                self.note(service.id, &outcome);
+                wished.drain(..).for_each(|wish| drop(wish.send(outcome.clone())));
+            }
+            wished.clear();
+            self.end_check();
+            let mut upkeep = self.note_ends(&duties);
+            if self.check.is_none() && Instant::now() >= next_expiry {
+                next_expiry = Instant::now() + EXPIRE_EVERY;
+                upkeep = upkeep.and(self.history.expire(Time::now()));
+                let is_empty = || self.history.timeline().files.is_empty();
+                if service.is_none() && is_empty() && self.history.remove_if_empty().is_ok_and(|it| it) {
+                    return;
+                }
+            }
+            upkeep.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            let pause = match service {
+                Some(_) => self.next_point.saturating_duration_since(Instant::now()).min(4 * LOOK_EVERY),
+                None => 4 * LOOK_EVERY,
+            };
+            wished.extend(wishes.recv_timeout(pause).into_iter().chain(wishes.try_iter()));
+        }
+    }
+
+    fn follow(&mut self, service: Option<ServiceId>) {
+        let mut progress = lock(&self.progress);
+        if progress.current.map(|(id, _)| id) != service {
+            (progress.current, self.next_point) = (service.map(|id| (id, Instant::now())), Instant::now());
+            (progress.failure, progress.check_failure) = (None, None);
+        }
+    }
+
+    fn note(&self, service: ServiceId, outcome: &Result<Time, String>) {
+        let mut progress = lock(&self.progress);
+        let failure = outcome.as_ref().err();
+        if let Some(why) = failure.filter(|_| progress.failure.is_none()) {
+            tracing::info!("no point was taken: {why}");
+        }
+        progress.failure = failure.cloned();
+        if outcome.is_ok() {
+            progress.current = Some((service, Instant::now()));
+        }
+    }
+
+    fn take_point(&mut self, duties: &Duties, service: &Service) -> Result<Time> {
+        let (shared, history) = (self.shared.clone(), self.history.clone());
+        self.next_point = Instant::now() + POINT_EVERY;
+        let room = rustix::fs::statvfs(shared.files.path())?;
+        ensure!(room.f_bavail * room.f_frsize >= LEAST_ROOM, "its disk is full");
+        let tip = history.tip(service.id)?;
+        let _turn = tip.is_none().then(|| shared.runtime.block_on(shared.bases.acquire()));
+        // A long wait for that turn may have outdated them.
+        let later = shared.duties();
+        let of =
+            later.fleet.services.get(&service.id).map_or((&duties.fleet, service), |it| (&later.fleet, it));
+
+        let last = tip.as_ref().map(|it| history.last(it));
+        // Whatever has made the replicas unreachable may have cost them their last commits.
+        let follows_gap =
+            tip.as_ref().is_some_and(|it| Time::now().since(it.time).as_millis() > REACH.into());
+        let is_due = follows_gap || self.check.is_none() && self.is_check_due(service.id, tip.as_ref());
+        let request = |at_least: Position| {
+            // After `recover --trust-disks`, a later term may have given the same index to another state.
+            let wants_digest = is_due || last.is_none_or(|it| it.position.term != at_least.term);
+            (
+                [true, false].map(|is_choosy| Request { at_least, last, wants_digest, is_choosy }),
+                if wants_digest { TIME_FOR_A_DIGEST } else { LONGEST_PAUSE },
+            )
+        };
+        let (asked, open) = (Instant::now(), shared.cluster.open_point(of, self.backup.take(), request));
+        let opened =
+            shared.runtime.block_on(open).inspect_err(|_| self.next_point = Instant::now() + LOOK_EVERY);
+        let OpenedPoint { backup, opened, witnessed, contents } = opened?;
+        let (time, opened) = (Time::after(opened.into_std()), opened.into_std());
+
+        let receive = || {
+            let point = Incoming::begin(contents, last)?;
+            let position = point.cover.position;
+            ensure!(position.term == witnessed.term && position <= witnessed, "its primary keeps changing");
+            let is_stopped = of.1.intent.stopped && point.cover.revision == of.1.intent.revision;
+            let particulars = shared.cluster.particulars(of.1, &duties.networks, is_stopped);
+            let mut agent = None;
+            let fetch = |blob| {
+                shared.runtime.block_on(shared.cluster.open_blob_of_point(of, (backup, &mut agent), blob))
+            };
+            history.add((point, tip.as_ref()), Arrival { time, lag: opened - asked, particulars }, fetch)
+        };
+        let (entry, label) = receive().inspect_err(|_| {
+            let rest = if std::mem::replace(&mut self.has_broken_off, true) {
+                REST * opened.elapsed()
+            } else {
+                Duration::ZERO
+            };
+            self.next_point = Instant::now() + rest.max(LOOK_EVERY);
+        })?;
+        self.has_broken_off = false;
+        (self.backup, self.next_point) = (Some(backup), asked + POINT_EVERY);
+        lock(&self.progress).open.insert(service.id);
+        if label.digest.is_some() {
+            self.begin_check(entry)?;
+        }
+        if let Some(tip) = tip {
+            history.mark_between(&tip, &label)?;
+        }
+        ensure!(
+            entry.time.since(time) < POINT_EVERY,
+            "its clock is behind its last point, of {}",
+            entry.time
+        );
+        Ok(entry.time)
+    }
+
+    fn is_check_due(&self, service: ServiceId, tip: Option<&Label>) -> bool {
+        let (timeline, has_failed) = (self.history.timeline(), lock(&self.progress).check_failure.is_some());
+        let ends = timeline.footing(service).zip(timeline.points().next_back());
+        let is_fold_due =
+            || tip.zip(ends).is_some_and(|(tip, (base, last))| timeline.is_fold_due(base, last, tip.keep));
+        Instant::now() >= self.next_check || !has_failed && is_fold_due()
+    }
+
+    /// If one is under way, the first point after that is checked instead.
+    fn begin_check(&mut self, point: Entry) -> Result<()> {
+        if self.check.is_some() {
+            self.next_check = Instant::now();
+            return Ok(());
+        }
+        let (shared, history, span) = (self.shared.clone(), self.history.clone(), tracing::Span::current());
+        let check = move || {
+            let (_span, _turn) = (span.enter(), shared.runtime.block_on(shared.checks.acquire()));
+            let began = Instant::now();
+            let folded = history.check_and_fold(point)?;
+            tracing::info!(point = %point.time, folded, took = ?began.elapsed(), "checked");
+            Ok(())
+        };
+        self.check = Some(thread::Builder::new().name("check".into()).spawn(check)?);
+        self.next_check = Instant::now() + CHECK_EVERY;
+        Ok(())
+    }
+
+    /// After a failure, the next point mends what it can: it is a base, or brings base files again.
+    fn end_check(&mut self) {
+        let Some(check) = self.check.take_if(|it| it.is_finished()) else { return };
+        let failure = check
+            .join()
+            .expect("no check panics")
+            .err()
+            .map(|error| format!("a check has failed: {error:#}"));
+        if let Some(failure) = &failure {
+            tracing::error!("{failure}");
+            self.next_check = self.next_check.min(Instant::now() + CHECK_EVERY / 60);
+        }
+        lock(&self.progress).check_failure = failure;
+    }
+
+    fn note_ends(&self, duties: &Duties) -> Result<()> {
+        let open = lock(&self.progress).open.clone();
+        for &service in duties.ended.iter().filter(|it| open.contains(it)) {
+            self.history.end(service, Time::now())?;
+            lock(&self.progress).open.remove(&service);
+        }
+        Ok(())
+    }
+}

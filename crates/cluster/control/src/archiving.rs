@@ -1,0 +1,75 @@
+//! What an archive says to control daemons and to operators.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use wire::ServiceId;
+
+use crate::api::Network;
+use crate::fleet::Fleet;
+use crate::fleet::archives::Behind;
+use crate::time::Time;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub address: SocketAddr,
+    pub behind: Behind,
+    /// The services that it has points of, that are not among its duties, and that it doesn't know to have ended.
+    pub open: Vec<ServiceId>,
+}
+
+/// A control daemon's answer to a [`Report`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Duties {
+    /// Only the nodes, and the services that are to be archived.
+    pub fleet: Fleet,
+    pub networks: Vec<Network>,
+    /// Those of the open ones that have a tombstone, or a record without `--archive`.
+    pub ended: Vec<ServiceId>,
+    /// By their DNS names.
+    pub revoked: Vec<String>,
+}
+
+/// What `restore --list` shows of one name. Scripts depend on these fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// Oldest first.
+    pub spans: Vec<Span>,
+    pub marks: Vec<Mark>,
+    /// What has been found wrong with its files. No span has the points that need those.
+    pub damaged: Vec<String>,
+    pub bytes: u64,
+}
+
+/// Points of one service in a row, so close that any time between the first and the last can be asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub from: Time,
+    pub to: Time,
+    pub points: usize,
+}
+
+/// The last point before something happened.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub time: Time,
+    pub before: Occasion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Occasion {
+    /// The program ended by itself.
+    Crash,
+    Stop,
+    /// Or a restart.
+    Update,
+    /// The service was removed, recovered or restored, or lost its `--archive`.
+    End,
+}
+
+impl std::fmt::Display for Occasion {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(out)
+    }
+}

@@ -1,0 +1,64 @@
+//! The archives, as each has last reported itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::ServiceId;
+
+use super::{Fleet, Service};
+use crate::time::Time;
+
+/// An archive's record is written again this often, so that its silence shows.
+pub const HEARD_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    pub address: SocketAddr,
+    /// By the clock of a control daemon.
+    pub heard: Time,
+    pub behind: Behind,
+}
+
+/// The services of which an archive has no recent point, by the reason.
+pub type Behind = BTreeMap<String, BTreeSet<ServiceId>>;
+
+impl Fleet {
+    /// Why a service that is to be archived gets no points just now, in words.
+    pub fn archive_trouble(&self, service: &Service, now: Time) -> Option<String> {
+        service.archive.and_then(|_| self.trouble_of_archived(service.id, now))
+    }
+
+    fn trouble_of_archived(&self, service: ServiceId, now: Time) -> Option<String> {
+        if self.archives.is_empty() {
+            return Some("no archive has joined: see `understudy issue archive`".to_owned());
+        }
+        self.archives.iter().find_map(|(name, archive)| {
+            if now.since(archive.heard) > 3 * HEARD_EVERY {
+                return Some(format!("the archive {name} has been silent since {}", archive.heard));
+            }
+            let (why, _) = archive.behind.iter().find(|(_, services)| services.contains(&service))?;
+            Some(format!("the archive {name} is behind: {why}"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_that_is_absent_silent_or_behind_is_a_trouble() {
+        let (mut fleet, service) = (Fleet::default(), ServiceId(1));
+        let trouble = |fleet: &Fleet, now| fleet.trouble_of_archived(service, Time(now)).unwrap_or_default();
+        assert!(trouble(&fleet, 0).contains("no archive has joined"));
+        let mut archive =
+            Archive { address: "192.0.2.1:7430".parse().unwrap(), heard: Time(0), behind: Behind::new() };
+        fleet.archives.insert("a1".into(), archive.clone());
+        assert!(trouble(&fleet, 30_000).is_empty() && trouble(&fleet, 30_001).contains("a1 has been silent"));
+        archive.behind.insert("its disk is full".into(), [service].into());
+        fleet.archives.insert("a2".into(), archive);
+        assert_eq!(trouble(&fleet, 0), "the archive a2 is behind: its disk is full");
+    }
+}

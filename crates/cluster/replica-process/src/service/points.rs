@@ -1,0 +1,103 @@
+//! A backup's part in the archive: it sends [`points`] when it is asked, and remembers nothing of them.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use anyhow::{Context, Result, ensure};
+use hosting::points::{self, Cover, Needs, Request};
+use primary::records;
+use replica::{Mark, Position, Replica};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::OFlags;
+use sandbox::Sandbox;
+
+use super::Service;
+use super::exports::has_settled;
+
+const NICENESS: i32 = 10;
+/// Until a point has been sent, each page that changes costs this replica a copy.
+const PATIENCE: Timespec = Timespec { tv_sec: 20, tv_nsec: 0 };
+
+impl Service {
+    /// Only begins it, on a copy-on-write view. If it fails later, the reader finds it cut off.
+    pub(super) fn send_point(&self, request: Request, into: File, replica: &Replica) -> Result<()> {
+        let (image, node) = (self.image(), self.node);
+        ensure!(self.primary().is_none(), "{node} is the primary");
+        let mark = replica.mark().filter(|_| has_settled(replica, Some(request.at_least)));
+        let mark = mark.with_context(|| format!("{node} is behind"))?;
+        ensure!(!self.assignment.intent.is_removal, "it is being removed");
+        let spec = records::spec(image).filter(|it| it.archive.is_some() && !records::is_stopping(image));
+        let spec = spec.context("it is starting, stopping or being updated")?;
+
+        let position = Position { term: mark.term, index: image.settled_index() };
+        let leads_here = |last: &Position| {
+            (1..=position.index).contains(&last.index)
+                && last.term <= position.term
+                && mark.shares_history_with(&Mark { term: last.term, ..Mark::default() })
+        };
+        let last = request.last.map(|it| it.position).filter(leads_here);
+        ensure!(
+            !request.is_choosy || last.is_none_or(|it| image.knows_changes_since(it.index)),
+            "{node} is new"
+        );
+        let mut export = image.export_for_archive(last.map_or(0, |it| it.index));
+        let (tree, state_version) =
+            (spec.program.tree.or(Sandbox::first_tree_of(image)), self.assignment.placement.state_version);
+        let revision = records::record(image).revision_for(records::identity(image, self.assignment.service));
+        let (program, is_ending, blobs) =
+            (records::program_state(image), Sandbox::is_ending(image), self.blobs.clone());
+        let send = move || {
+            let claimed = request
+                .wants_digest
+                .then(|| sandbox::claimed_system_files(&spec.program, &blobs, &export.view()));
+            let (hash, encoded) = Needs { spec, state_version, tree, blobs: export.take_blobs() }.encode();
+            let cover = Cover {
+                position,
+                is_whole: last.is_none(),
+                needs: hash,
+                claimed: claimed.and_then(Result::ok).map(Vec::from_iter),
+                digest: request.wants_digest.then(|| export.view().digest()),
+                revision,
+                program,
+                is_ending,
+            };
+            let is_known = request.last.is_some_and(|it| it.needs == Some(hash));
+            points::write(Impatient::new(into)?, &cover, (!is_known).then_some(&encoded), export)
+        };
+        image::spawn_on_spare_cores("point", move || {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+            if let Err(error) = send() {
+                tracing::info!("a point for the archive ended early: {error:#}");
+            }
+        })?;
+        Ok(())
+    }
+}
+
+/// A pipe whose writer gives up on a reader that has stopped.
+struct Impatient(File);
+
+impl Impatient {
+    fn new(pipe: File) -> io::Result<Self> {
+        rustix::fs::fcntl_setfl(&pipe, OFlags::NONBLOCK)?;
+        Ok(Self(pipe))
+    }
+}
+
+impl Write for Impatient {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        loop {
+            match self.0.write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return outcome,
+            }
+            if rustix::event::poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], Some(&PATIENCE))? == 0 {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
