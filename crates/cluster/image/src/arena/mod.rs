@@ -520,8 +520,10 @@ impl Frame {
                 let line = self.arena.address(place).wrapping_add(at).cast::<[AtomicU64; LINE / 8]>();
                 // SAFETY: the line is inside the mapping and aligned. If the frame has left it, it may be written
                 // meanwhile, and what was read is then thrown away.
-                let words = unsafe { &*line }.each_ref().map(|word| word.load(Ordering::Relaxed));
-                into[at..][..LINE].copy_from_slice(words.map(u64::to_ne_bytes).as_flattened());
+                let words = unsafe { &*line };
+                for (word, bytes) in words.iter().zip(into[at..][..LINE].as_chunks_mut().0) {
+                    *bytes = word.load(Ordering::Relaxed).to_ne_bytes();
+                }
             }
             fence(Ordering::SeqCst);
             if self.place() == place {
