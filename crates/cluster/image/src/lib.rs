@@ -52,7 +52,7 @@ pub use cores::{beside, on_cores, set_spare_cores, spare_cores, spawn_on_spare_c
 pub use epoch::{Encoding, blobs_needed, check_epoch};
 pub use error::{Error, is_unreadable};
 pub use export::Export;
-pub use image::{GranuleView, Hold, Image, Layout, Region};
+pub use image::{Hold, Image, Layout, Region};
 pub use mending::{create_private, damaged_beside, finish_mending, mend_folder, name_before_mending};
 pub use page_diff::SharedPage;
 pub use resume::ResumePoint;

@@ -113,11 +113,6 @@ impl Platform {
         self.track(id, |userfault| userfault.fill(address, bytes, protected))
     }
 
-    /// As `fill`, beside a [`Filler`](crate::Filler) that has the same bytes, and may have been quicker.
-    pub fn fill_holes(&mut self, id: ProcessId, address: u64, bytes: &[u8], protected: bool) -> Result<()> {
-        self.track(id, |userfault| userfault.fill_holes(address, bytes, protected))
-    }
-
     pub(crate) fn track(
         &mut self,
         id: ProcessId,

@@ -72,21 +72,6 @@ impl Userfault {
         self.request(COPY, [address, bytes.as_ptr() as u64, bytes.len() as u64, mode, 0])
     }
 
-    /// As `fill`, but it leaves out the pages that another thread has filled.
-    pub fn fill_holes(&self, address: u64, bytes: &[u8], protected: bool) -> io::Result<()> {
-        // The host stops at the first such page, and asks for another try if it had come to any before.
-        let is_partial =
-            |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EEXIST | libc::EAGAIN));
-        match self.fill(address, bytes, protected) {
-            Err(error) if error.raw_os_error() == Some(libc::EEXIST) && bytes.len() as u64 == PAGE => Ok(()),
-            Err(error) if is_partial(&error) && bytes.len() as u64 > PAGE => {
-                let mut pages = (address..).step_by(PAGE as usize).zip(bytes.chunks(PAGE as usize));
-                pages.try_for_each(|(page, bytes)| self.fill_holes(page, bytes, protected))
-            }
-            outcome => outcome,
-        }
-    }
-
     pub fn set_protected(&self, range: &Range<u64>, protected: bool) -> io::Result<()> {
         let mode = if protected { MODE_PROTECT } else { MODE_DONT_WAKE };
         across_mappings(range.clone(), &|part| {

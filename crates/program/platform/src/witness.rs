@@ -24,9 +24,9 @@ pub struct Witness(ProcessId);
 pub struct Filler(Arc<Userfault>);
 
 impl Filler {
-    /// Pages that are no holes stay as they are. No process can see one that is half written.
+    /// No process can see a page that is half written.
     pub fn fill(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.fill_holes(START + offset, bytes, false)
+        self.0.fill(START + offset, bytes, false)
     }
 }
 
@@ -45,12 +45,12 @@ impl Platform {
         Ok(Witness(id))
     }
 
-    pub fn filler(&self, witness: Witness) -> Result<Filler> {
-        Ok(Filler(Arc::clone(&self.tracker(witness.0)?.userfault)))
-    }
-
-    /// Finds out why a [`Filler`] has failed, if it has.
-    pub fn judge_filling<T>(&mut self, witness: Witness, outcome: io::Result<T>) -> Result<T> {
+    pub fn with_filler<T>(
+        &mut self,
+        witness: Witness,
+        work: impl FnOnce(&Filler) -> io::Result<T>,
+    ) -> Result<T> {
+        let outcome = work(&Filler(Arc::clone(&self.tracker(witness.0)?.userfault)));
         self.unless_dead(witness.0, "fill shared memory", outcome)
     }
 

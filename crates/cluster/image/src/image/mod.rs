@@ -12,7 +12,6 @@ mod primary;
 mod repeats;
 mod scrub;
 mod shipping;
-mod views;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -31,7 +30,6 @@ pub use self::layout::{Hold, Layout};
 use self::outbox::Outbox;
 pub use self::scrub::Region;
 use self::scrub::Scrub;
-pub use self::views::GranuleView;
 use crate::arena::Arena;
 use crate::contents::Contents;
 use crate::files::{Files, PageFile};

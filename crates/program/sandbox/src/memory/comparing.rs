@@ -52,7 +52,6 @@ impl Memory {
         let mut verdicts = Vec::with_capacity(pages.len());
         for run in pages.chunk_by(|page, next| page.0 == next.0 && page.1 < next.1) {
             let (object, before) = (run[0].0, self.image.touched_bytes());
-            self.stop_bringing(object)?;
             if self.image.is_file(object) {
                 let mut bytes = [0; PAGE as usize];
                 for &(_, offset) in run {

@@ -1,12 +1,13 @@
 //! Faults that are served with live pages: mapping their granules, and bringing absent pages from the image.
 
+use std::io;
 use std::ops::Range;
 
-use image::{GRANULE, PAGE};
-use platform::{Platform, Tracking};
+use image::{GRANULE, PAGE, on_cores};
+use platform::Tracking;
 use state::ObjectId;
 
-use super::live::granule_start;
+use super::live::{Granule, granule_start};
 use super::mappings::{HostMapping, intersection};
 use super::policy::{Fault, LivePlan, Outcome};
 use super::{Memory, pages_of};
@@ -110,8 +111,7 @@ impl Memory {
             if is_absent(&run[0]) {
                 bytes.resize(length as usize, 0);
                 self.image.read(object, offset, &mut bytes)?;
-                let fill = if self.is_bringing(object) { Platform::fill_holes } else { Platform::fill };
-                fill(&mut self.platform, process, run[0], &bytes, mapping.is_writable)?;
+                self.platform.fill(process, run[0], &bytes, mapping.is_writable)?;
             } else if run.contains(&page) {
                 run.iter().for_each(|&it| self.live.memory().touch(before.place(offset_of(it))));
             } else {
@@ -125,8 +125,52 @@ impl Memory {
         // A wide mapping traps all of its holes for as long as one page is absent.
         let was_cold = (pages.len() == 1 && is_absent(&page) || mapping.is_wide) && is_in_a_shared_heap;
         if was_cold && plan.bulk_granules > 0 {
-            self.bring_in_bulk(fault, plan)?;
+            self.fill_in_bulk(fault, plan)?;
         }
         Ok(Outcome { read_ahead: Some(plan.fill.clone()), was_cold, ..Outcome::default() })
+    }
+
+    /// Completes some granules of a shared heap: first those that the program has touched, which may be all that it needs.
+    fn fill_in_bulk(&mut self, fault: &Fault, plan: &LivePlan) -> Result<(), Error> {
+        let object = fault.object;
+        let untouched = self.image.granules(object).filter(|&start| self.live.get(object, start).is_none());
+        let batch = Vec::from_iter(self.live.incomplete(object).chain(untouched).take(plan.bulk_granules));
+        for &start in &batch {
+            if plan.takes_a_stretch {
+                self.live.reserve_stretch(object, start, Some(fault.space));
+            }
+            self.live.get_or_add(&self.image, object, start)?;
+        }
+        self.copy_absent_pages(object, &batch)?;
+        for start in batch {
+            let brought = self.live.get_mut(object, start).expect("it was just found").note_complete();
+            self.accounting.add_live_bytes(brought as u64 * PAGE);
+        }
+        Ok(())
+    }
+
+    /// Threads may be running. Most of the time goes to the host's finding memory, which it can do on several cores.
+    fn copy_absent_pages(&mut self, object: ObjectId, batch: &[u64]) -> Result<(), Error> {
+        /// So much stays in a core's cache.
+        const AT_ONCE: u64 = 64 * PAGE;
+        let (witness, image, live) = (self.witness()?, &self.image, &self.live);
+        let granules =
+            Vec::from_iter(batch.iter().filter_map(|&start| Some((start, live.get(object, start)?))));
+        Ok(self.platform.with_filler(witness, |filler| {
+            let copy = |granules: &mut dyn Iterator<Item = (u64, &Granule)>| {
+                let mut buffer = vec![0; AT_ONCE as usize];
+                for (start, granule) in granules {
+                    for run in granule.absent_runs(start) {
+                        for offset in run.clone().step_by(AT_ONCE as usize) {
+                            let bytes = &mut buffer[..AT_ONCE.min(run.end - offset) as usize];
+                            image.read(object, offset, bytes).map_err(io::Error::other)?;
+                            filler.fill(granule.place(offset), bytes)?;
+                        }
+                    }
+                }
+                Ok(())
+            };
+            on_cores(batch.len(), granules.into_iter(), copy).into_iter().collect()
+        })?)
     }
 }

@@ -9,14 +9,13 @@
 //!
 //! | When | Modules |
 //! |---|---|
-//! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages`; `wide`; `bringing` |
+//! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages`; `wide` |
 //! | the kernel asks | `objects`, `unmapping` |
 //! | a cut | `collecting`, with `protecting` and `comparing`; `scrub`; `moving`; `footprints` |
 //! | a process changes hands | `caching`; `warm` |
 
 mod accounting;
 mod blob_pages;
-mod bringing;
 mod caching;
 mod collecting;
 mod comparing;
@@ -49,7 +48,6 @@ use state::Moment;
 
 use self::accounting::Accounting;
 use self::blob_pages::BlobPages;
-use self::bringing::Bringing;
 use self::comparing::Occasion;
 use self::dirty::DirtyTracker;
 pub(crate) use self::footprints::Footprint;
@@ -70,7 +68,6 @@ pub(crate) struct Memory {
     pub image: Image,
     mappings: Mappings,
     live: Live,
-    bringing: Option<Bringing>,
     blob_pages: BlobPages,
     dirty: DirtyTracker,
     accounting: Accounting,
@@ -110,7 +107,6 @@ impl Memory {
             survey: Survey::default(),
             next_to_scrub: scrub::START,
             witness: None,
-            bringing: None,
             lent_image: lent_image.map(|(file, _)| file),
         }
     }

@@ -75,7 +75,6 @@ impl Memory {
                 self.evict(object, part.start)?;
             }
         }
-        self.stop_bringing(object)?;
         self.collect_dirty(object, from.clone())?;
         self.image.move_range(object, from.clone(), to)?;
         self.discard_live(object, from)?;
@@ -122,12 +121,11 @@ impl Memory {
 
     /// Splits some bytes into runs that lie in one place each, with their offsets and their parts of the whole.
     fn runs(
-        &mut self,
+        &self,
         object: ObjectId,
         offset: u64,
         length: usize,
     ) -> Result<Vec<(Place, u64, Range<usize>)>, Error> {
-        self.stop_bringing(object)?;
         let end = offset
             .checked_add(length as u64)
             .filter(|end| *end <= OBJECT_LIMIT)
@@ -208,7 +206,6 @@ impl Memory {
     fn discard_live(&mut self, object: ObjectId, bytes: Range<u64>) -> Result<(), Error> {
         let whole_pages =
             |bytes: &Range<u64>| bytes.start.next_multiple_of(PAGE)..bytes.end - bytes.end % PAGE;
-        self.stop_bringing(object)?;
         self.dirty.take_dirty(object, whole_pages(&bytes));
         let mut unmapped = Vec::new();
         for part in self.live.overlapping(object, &bytes) {

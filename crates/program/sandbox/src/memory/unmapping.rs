@@ -140,7 +140,6 @@ impl Memory {
     /// Leaves a granule of live pages to the image.
     pub(super) fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
         let start = granule_start(offset);
-        self.stop_bringing(object)?;
         self.unmap_granule(object, start)?;
         self.collect_dirty(object, start..start + GRANULE)?;
         self.live.remove([(object, start)])

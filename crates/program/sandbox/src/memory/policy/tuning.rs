@@ -109,7 +109,7 @@ impl Tuning {
         many_cold_faults: 48,
         cold_period: Duration::from_millis(250),
         bulk_period: Duration::from_secs(5),
-        bulk_granules: 512,
+        bulk_granules: 128,
 
         many_copies: 32 << 20,
         maps_sparse_slots: true,
