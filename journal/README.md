@@ -49,6 +49,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [Spending idle cores on latency](idle-cores.md). The emptier a machine, the shorter its epochs; and what else was tried for the full one.
+- [One mapping for a heap, protected where it is touched](wide-mappings.md). A thousand processes are back within a second, and a witness shows the pages that the host has reclaimed.
 - [Processes that hand over to each other](relays.md). A forking server's brief turns share one CPU, on the supervisor's core.
 - [Starting a thousand processes](many-processes.md). Make room for descriptors beforehand, put the kernel's heap in huge pages, and start a crowd on one core.
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
@@ -256,7 +257,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
 - [Forked workers fell behind if their memory was sparse, or differed all over](bug-workers-outgrow-their-copies.md).
 - [Writes all over a sparse mapped file take seconds, every time](bug-too-many-windows.md).
-- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
@@ -600,6 +600,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
+- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [After a failover, forked workers stayed slow for good](bug-workers-copy-their-table.md).
 - [A passing shortage of memory cost a service its state](bug-passing-shortage.md).
 - [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](bug-protection-across-mappings.md).
