@@ -187,6 +187,7 @@ simulate: packages
 	for mix in $(MIXES); do simulate="$(SIMULATE) --mix $$mix --seeds"; \
 	$$simulate 100000 && $$simulate 15000 --replicas 5 && $$simulate 15000 --replicas changing || exit; done
 	$(SIMULATE) --seeds 20000 --files
+	$(SIMULATE) --seeds 20000 --loads
 	cargo test --locked -p simulator --test model -- --ignored
 
 soak: packages build

@@ -43,6 +43,8 @@ pub enum Order {
         incarnation: Incarnation,
         jail: Jail,
         credentials: Delegation,
+        /// The last process ended before it had loaded. So this one takes no part until it has.
+        loads_first: bool,
     },
     /// The second and the third, which come with the files of the replica's [marker](crate::marker::Lent).
     Marker,

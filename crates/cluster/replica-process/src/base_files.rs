@@ -43,6 +43,11 @@ impl BaseFiles {
         &self.lost
     }
 
+    pub fn note_lost(&mut self, lost: BTreeSet<ContentHash>) {
+        self.lost.extend(lost);
+        self.next_look = Instant::now() + if self.lost.is_empty() { LOOK_EVERY } else { Duration::ZERO };
+    }
+
     pub fn is_any_still_lost(&self) -> bool {
         self.lost.iter().any(|blob| !self.store.contains(*blob))
     }

@@ -14,12 +14,13 @@ use hosting::folder;
 use hosting::marker::MarkerFile;
 use hosting::second_chance::{self, SecondChance};
 use hosting::trace::{Event, Trace};
-use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
+use image::store::{self, Loaded, Loader, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
 use model::{Assignment, RecordState};
 use primary::records;
 use replica::{Entry, Input, Mark, Position, Role, Saved, SyncId};
+use state::ContentHash;
 use wire::{Durability, Term};
 
 use super::base_files::BaseFiles;
@@ -65,14 +66,14 @@ pub(super) struct Disk {
 
 impl Disk {
     /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
-    /// empty, and is repaired from the other replicas.
+    /// empty, and is repaired from the other replicas. With a loader, the image is empty so far.
     pub fn open(
         folder: &Path,
         marker: MarkerFile,
         (options, turns): (store::Options, CheckpointTurns),
         blobs: &BlobStore,
         waker: Arc<Waker>,
-    ) -> Result<(Self, Image, Saved)> {
+    ) -> Result<(Self, (Option<Loader>, Image), Saved)> {
         let for_store = waker.clone();
         let wake = move || drop(for_store.wake());
         second_chance::put_back(folder)?;
@@ -103,6 +104,7 @@ impl Disk {
         store.need_blobs(needed.difference(&lost).copied().collect());
         let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
         let saved = Saved { meta, mark, entries, marker: marker.get() };
+        let loader = store.take_loader();
         Ok((
             Self {
                 folder: folder.to_owned(),
@@ -124,9 +126,20 @@ impl Disk {
                 backlogged_since: None,
                 awaits_blob_since: None,
             },
-            image,
+            (loader, image),
             saved,
         ))
+    }
+
+    /// `lost` are those of the image's base files that are damaged or missing.
+    pub fn take_loaded(&mut self, loaded: Loaded, lost: BTreeSet<ContentHash>) -> Image {
+        let image = self.store.take_loaded(loaded);
+        if !lost.is_empty() {
+            tracing::warn!("starting without {} base files that are damaged or missing", lost.len());
+        }
+        self.store.need_blobs(image.blobs().filter(|it| !lost.contains(it)).collect());
+        self.base_files.note_lost(lost);
+        image
     }
 
     pub fn append(&mut self, entry: Entry, trace: &mut Trace) -> Result<()> {
@@ -251,6 +264,13 @@ impl Disk {
         }
     }
 
+    fn tell_size(&mut self, image: &Image, replica: &mut TimedReplica) {
+        let size = (image.touched_bytes() + image.metadata_bytes() + image.file_bytes()).next_power_of_two();
+        if std::mem::replace(&mut self.image_size, size) != size {
+            replica.tell(Input::ImageSize(size));
+        }
+    }
+
     /// Tells the replica whether the disk hampers it, and of the latest sync that has finished. An error ends the replica.
     pub fn tell_progress(
         &mut self,
@@ -266,7 +286,10 @@ impl Disk {
         if std::mem::replace(&mut self.told_of_lack, lacks_files) != lacks_files {
             replica.tell(Input::LacksFiles(lacks_files));
         }
-        self.tell_backlog(service.image(), replica);
+        if let Some(image) = service.loaded_image() {
+            self.tell_backlog(image, replica);
+            self.tell_size(image, replica);
+        }
         self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| self.is_backlogged);
         let is_hampered = self
             .backlogged_since
@@ -274,11 +297,6 @@ impl Disk {
             || service.missing_files.should_make_way(now);
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
-        }
-        let image = service.image();
-        let size = (image.touched_bytes() + image.metadata_bytes() + image.file_bytes()).next_power_of_two();
-        if std::mem::replace(&mut self.image_size, size) != size {
-            replica.tell(Input::ImageSize(size));
         }
         let hangs = self.hangs();
         if std::mem::replace(&mut self.was_hanging, hangs) != hangs {

@@ -1,15 +1,17 @@
 //! Which of a machine's replicas read their disks first, when it has restarted.
 //!
 //! Together they may take twenty seconds. Most services go on meanwhile without this machine, so their replicas
-//! pause while one is loading that clients wait for.
+//! pause while one is loading that clients wait for. A replica that [takes part](crate::loading) meanwhile knows its
+//! own precedence. One that doesn't goes by what its daemon has heard.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hosting::channel::{Channel, Order};
 use hosting::shared_times::SharedInstant;
+use replica::Precedence;
 use wire::NodeId;
 use wire::traffic::{Inbound, InboundBody};
 
@@ -35,22 +37,31 @@ pub(super) struct LoadTurns {
     running: BTreeSet<NodeId>,
     asked_at: Option<Instant>,
     orders: Orders,
+    precedence: Option<Precedence>,
+    /// When a thread last came for its turn.
+    last_call: Instant,
 }
 
-const NO_PANIC: &str = "nothing panics with the turns locked";
+pub(super) fn lock(turns: &Mutex<LoadTurns>) -> MutexGuard<'_, LoadTurns> {
+    turns.lock().expect("nothing panics with the turns locked")
+}
 
 /// Returns what the threads that load call before each read.
 pub(super) fn gate(turns: Arc<Mutex<LoadTurns>>, daemon: Arc<Channel>) -> impl Fn() {
     move || {
-        let mut turns = turns.lock().expect(NO_PANIC);
         loop {
+            let mut turns = lock(&turns);
             // If the daemon is gone, the event loop will find that.
-            while let Ok(Some((order, file))) = daemon.next_order() {
+            while turns.precedence.is_none()
+                && let Ok(Some((order, file))) = daemon.next_order()
+            {
                 turns.hear(Instant::now(), order, file);
             }
-            if turns.has_come(Instant::now()) {
+            turns.last_call = Instant::now();
+            if turns.has_come(turns.last_call) {
                 return;
             }
+            drop(turns);
             std::thread::sleep(PAUSE);
         }
     }
@@ -58,13 +69,21 @@ pub(super) fn gate(turns: Arc<Mutex<LoadTurns>>, daemon: Arc<Channel>) -> impl F
 
 /// Those that came meanwhile, and have yet to be obeyed.
 pub(super) fn take_orders(turns: &Mutex<LoadTurns>) -> Orders {
-    std::mem::take(&mut turns.lock().expect(NO_PANIC).orders)
+    std::mem::take(&mut lock(turns).orders)
 }
 
 impl LoadTurns {
     pub fn new(machine_booked_until: SharedInstant, began: Instant, members: usize) -> Self {
-        let (running, asked_at, orders) = Default::default();
-        Self { machine_booked_until, began, members, running, asked_at, orders }
+        let (running, asked_at, orders, precedence) = Default::default();
+        Self { machine_booked_until, began, members, running, asked_at, orders, precedence, last_call: began }
+    }
+
+    pub fn set_precedence(&mut self, precedence: Precedence) {
+        self.precedence = Some(precedence);
+    }
+
+    pub fn stood_still_for(&self, now: Instant) -> Duration {
+        now - self.last_call
     }
 
     fn hear(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) {
@@ -85,15 +104,23 @@ impl LoadTurns {
         }
     }
 
-    fn has_come(&self, now: Instant) -> bool {
-        let is_awaited =
+    fn guess_precedence(&self, now: Instant) -> Precedence {
+        let is_needed =
             2 * self.running.len() <= self.members || self.asked_at.is_some_and(|at| now < at + ASKED_WITHIN);
-        if is_awaited {
-            self.machine_booked_until.update(|_| now + BOOKING);
+        if is_needed { Precedence::Awaited } else { Precedence::Spare }
+    }
+
+    fn has_come(&self, now: Instant) -> bool {
+        match self.precedence.unwrap_or_else(|| self.guess_precedence(now)) {
+            Precedence::Awaited => {
+                self.machine_booked_until.update(|_| now + BOOKING);
+                true
+            }
+            _ if now >= self.began + LATEST_PAUSE => true,
+            Precedence::Spare => now >= self.machine_booked_until.get() || now < self.began + HEAD_START,
+            // Machines may share their storage, and this one's other replicas may be about to learn that they lead.
+            Precedence::Behind => false,
         }
-        is_awaited
-            || now >= self.machine_booked_until.get()
-            || !(HEAD_START..LATEST_PAUSE).contains(&(now - self.began))
     }
 }
 

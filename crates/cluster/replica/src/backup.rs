@@ -10,6 +10,7 @@ use wire::{GatewayId, Term};
 use crate::consensus::Gap;
 use crate::entry::LastEpoch;
 use crate::gone::Gone;
+use crate::loading::Load;
 use crate::local::Late;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
@@ -310,8 +311,8 @@ impl Replica {
         {
             self.local.late = Some(Late { counts: self.local.is_due(now, *last_heard + late.by), ..late });
         }
-        // Its image may be about to run.
-        if self.trusted(now).is_none() {
+        // Its image may be about to run, or is not there to take batches.
+        if self.trusted(now).is_none() || self.local.lacks_image() {
             self.commit_heard();
         }
         let local = &mut self.local;
@@ -345,6 +346,7 @@ impl Replica {
                 gap: following.gap.take(),
                 image: local.image_state(),
                 backs_off: now < self.backoff.until()
+                    || local.load != Load::Done
                     || local.lacks_files
                     || local.resigning
                     || local.is_recalled(now),

@@ -34,6 +34,7 @@ impl Replica {
         let whole = match local.image_state() {
             ImageState::Copying => return,
             ImageState::Whole if has_base => return self.note_matched(base.index),
+            ImageState::Whole if local.lacks_image() => return local.put_off_copy(&leader_state),
             ImageState::Whole => base.term < own_term || may_have_parted(own_term, base.term),
             ImageState::Spoiled => true,
         };

@@ -154,6 +154,9 @@ pub enum Input {
     DiskHangs(bool),
     /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
     Backlogged(bool),
+    /// Whether the image is still being read from the disk. If so, that is the first input, and no action needs the image
+    /// until it has ended.
+    Loading(bool),
     /// About how many bytes the image has. A disk that falls further behind than that had better get the image.
     ImageSize(u64),
     /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it

@@ -11,6 +11,7 @@
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
 //! | a group starts, or survives a power cut | `founding`, `regroup`, `rally` |
+//! | a replica votes before its image is loaded | `loading` |
 //! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness`, `secret` |
 
 #![forbid(unsafe_code)]
@@ -31,6 +32,7 @@ mod gone;
 mod inquiry;
 mod interface;
 mod leaving;
+mod loading;
 mod local;
 mod log;
 mod marker;
@@ -53,6 +55,7 @@ pub use interface::{
     APPLIED_AT_ONCE, Action, Config, Desired, Epoch, Input, Limits, Malformed, ORDER_LASTS, Refusal, Saved,
     Start, SyncId,
 };
+pub use loading::Precedence;
 pub use marker::Marker;
 pub use membership::ReplicaId;
 pub use message::Message;

@@ -15,6 +15,7 @@ use crate::disk::{Disk, HardState};
 use crate::entry::{Kind, Summary};
 use crate::evidence::Evidence;
 use crate::fence::Fence;
+use crate::loading::Load;
 use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
@@ -41,6 +42,7 @@ pub(crate) struct Local {
     pub disk: Disk,
     /// What the image's settled state stands for.
     pub settled: Summary,
+    pub load: Load,
     pub copying: Option<Copying>,
     /// An import left the image in a state that the log can't vouch for.
     pub spoiled: bool,
@@ -136,6 +138,7 @@ impl Local {
             config,
             consensus,
             settled,
+            load: Load::Done,
             copying: None,
             spoiled: false,
             forked: false,
@@ -257,7 +260,7 @@ impl Local {
 
     /// Whether the image is exactly what `settled` says.
     pub fn is_whole(&self) -> bool {
-        self.copying.is_none() && !self.spoiled
+        self.copying.is_none() && !self.spoiled && !self.lacks_image()
     }
 
     /// A log that lacks a commit may have an overtaken membership, whose voters would elect it.
@@ -341,6 +344,7 @@ impl Local {
     pub fn is_overfull(&self) -> bool {
         let (settled, last) = (self.settled.position.index, self.log().last().index);
         self.backlogged && self.log().bytes_between(settled, last) >= self.config.limits.log
+            || self.has_outrun_load()
     }
 
     /// Brings the image a step closer to what is committed. A running primary's image has those epochs already.
@@ -378,7 +382,7 @@ impl Local {
 
     pub fn write_to_disk(&mut self, now: Moment) {
         let meta = (self.hard_state(), &self.evidence);
-        let image = Some(&self.settled).filter(|_| self.copying.is_none() && !self.spoiled);
+        let image = Some(&self.settled).filter(|_| self.is_whole());
         self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
         self.cannot_save = self.disk.is_stuck(now, OVERDUE);
         if self.is_vote_saved() {

@@ -20,6 +20,7 @@ pub struct Seat {
     marker: Option<Marker>,
     process: Option<Box<Process>>,
     is_assigned: bool,
+    is_unloaded: bool,
     daemon: Daemon,
     incarnation: u32,
 }
@@ -34,6 +35,7 @@ impl Seat {
         swap(&mut self.marker, &mut machine.marker);
         swap(&mut self.process, &mut machine.process);
         swap(&mut self.is_assigned, &mut machine.is_assigned);
+        swap(&mut self.is_unloaded, &mut machine.is_unloaded);
         swap(&mut self.daemon, &mut machine.daemon);
         swap(&mut self.incarnation, &mut machine.incarnation);
     }

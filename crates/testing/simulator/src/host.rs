@@ -111,6 +111,7 @@ impl AtWork<'_> {
             Action::Settle(settled) => self.settle(settled),
             Action::Demote => process.primary = None,
             Action::Copy { source, whole } => {
+                world.oracle.require(!world.machines[index].is_unloaded, "a copy began during a load");
                 world.summary.copies += 1;
                 let copy = *process.copy.insert(world.summary.copies);
                 let source = world.index_of(source).unwrap_or(index);

@@ -19,6 +19,7 @@ mod groups;
 mod host;
 mod last_requests;
 mod lives;
+mod loading;
 mod machine;
 mod network;
 mod old_bytes;
@@ -68,6 +69,8 @@ pub struct Options {
     // Makes a run in which steps could breed steps about 50 times likelier. Off because no other episode is then
     // played. Only the test of that guard turns it on. See journal/bug-lost-last-requests.md.
     pub tries_crowds: bool,
+    /// Processes take part before they have loaded their images.
+    pub loads_late: bool,
     pub mix: Mix,
     pub replicas: Replicas,
 }
@@ -90,6 +93,8 @@ pub struct Summary {
     pub resumptions: u64,
     /// How often a primary was told to leave a slow machine.
     pub flights: u64,
+    /// Steps of a load during which the replica was a voter, and followed a primary.
+    pub early_votes: u64,
     /// Rallies that went on without some voter's disk.
     pub partial_rallies: u64,
     /// Whether the run ended early, in the loss that nothing can notice.

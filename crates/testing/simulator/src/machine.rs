@@ -48,6 +48,8 @@ pub struct Machine {
     /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
     pub is_assigned: bool,
     pub was_wiped: bool,
+    /// Whether its latest process has yet to load its image.
+    pub is_unloaded: bool,
     /// The operator's, as far as it has heard.
     pub wish: Wish,
     pub clock: Clock,
@@ -58,7 +60,7 @@ pub struct Machine {
 
 pub struct Process {
     pub replica: Replica,
-    /// The settled image. `None` is garbage, from an increment on the wrong basis.
+    /// The settled image. `None` is garbage, from an increment on the wrong basis, or is still being loaded.
     pub image: Option<EpochId>,
     /// The number of the copy that is under way, during which the image is torn.
     pub copy: Option<u64>,
@@ -92,6 +94,10 @@ pub enum Happening {
     Ping,
     Thawed,
     SyncDone(usize),
+    Loading {
+        image: EpochId,
+        steps: u32,
+    },
     Export {
         copy: u64,
         source: usize,
@@ -123,6 +129,7 @@ impl Machine {
             forgotten_gateways: Vec::new(),
             is_assigned: false,
             was_wiped: false,
+            is_unloaded: false,
             wish: Wish::default(),
             clock: Clock::default(),
             daemon: Daemon::default(),
@@ -131,7 +138,7 @@ impl Machine {
     }
 
     pub fn status(&self) -> Option<Status> {
-        self.process.as_ref().map(|process| process.replica.status())
+        self.process.as_ref().filter(|it| !it.replica.is_loading()).map(|process| process.replica.status())
     }
 }
 
@@ -146,7 +153,7 @@ impl Process {
 
     /// What it can give to a recovery: all of its log, committed or not.
     pub fn surviving(&self) -> Option<(Surviving, EpochId)> {
-        let last = Some(self.replica.last()).filter(|last| last.index > 0)?;
+        let last = Some(self.replica.last()).filter(|last| last.index > 0 && !self.replica.is_loading())?;
         let tip = self.replica.unsettled_epochs().last().map(|(_, payload)| EpochId::of(&payload));
         Some((Surviving { term: last.term, index: last.index, ..Surviving::default() }, tip.or(self.image)?))
     }
@@ -227,6 +234,7 @@ impl World {
         };
         self.happen_after(PING_EVERY, index, Happening::Ping);
         self.machines[index].process = Some(process.into());
+        self.begin_load(index, is_founder);
         self.report(index, self.machines[index].incarnation, Some(false));
         self.drive(index);
     }
@@ -316,6 +324,7 @@ impl World {
                     process.replica.handle(now, Input::Synced(id));
                 }
             }
+            Happening::Loading { image, steps } => return self.go_on_loading(index, image, steps),
             Happening::Export { copy, source, whole } => self.export(index, copy, source, whole),
             // No error ends a copy whose packets vanish.
             Happening::Imported { copy, .. }

@@ -36,6 +36,11 @@ struct Arguments {
     // replaying the run that it has named. Turn it on after a change to handovers. See journal/moving-by-waits.md.
     #[arg(long)]
     slow_cores: bool,
+    /// Have processes vote and acknowledge while they load their images.
+    // It tries what replicas with large checkpoints do. Off so that a seed goes on replaying the run that it has
+    // named. `make simulate` turns it on; do so after a change to starts or rallies. See journal/voting-from-the-log.md.
+    #[arg(long)]
+    loads: bool,
     /// Which disks the storms may ruin.
     // The other mixes try bad disks at delicate moments; the gain was not measured. They are off because they
     // draw fewer kinds of fault. `make simulate` runs each; do so after a change to replication. See
@@ -48,7 +53,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, replay, garble, files, slow_cores, mix, replicas } = Arguments::parse();
+    let Arguments { seeds, from, replay, garble, files, slow_cores, loads, mix, replicas } =
+        Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
     let options = Options {
@@ -56,6 +62,7 @@ fn main() -> ExitCode {
         garble,
         troubles_files: files,
         slows_cores: slow_cores,
+        loads_late: loads,
         mix,
         replicas,
         ..Options::default()

@@ -45,6 +45,14 @@ fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
 }
 
 #[test]
+fn every_promise_holds_while_replicas_vote_before_they_have_loaded_their_images() {
+    for mix in [Mix::Usual, Mix::OneDisk] {
+        let runs = passing(0..150, Options { loads_late: true, mix, ..Options::default() });
+        assert!(runs.iter().filter(|run| run.early_votes > 0).count() > 30, "{mix:?}");
+    }
+}
+
+#[test]
 fn one_history_answers_through_recoveries_though_gateways_or_etcd_forget() {
     for mix in [Mix::Recoveries, Mix::LostEtcd] {
         let runs = passing(0..200, Options { mix, ..Options::default() });

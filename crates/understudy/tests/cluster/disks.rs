@@ -52,9 +52,13 @@ struct Scene {
 
 impl Scene {
     fn new(durability: &str, plan: Plan) -> Self {
+        Self::with_heap("16M", durability, plan)
+    }
+
+    fn with_heap(heap: &str, durability: &str, plan: Plan) -> Self {
         let cluster = three_nodes();
         let options = format!("--durability {durability}");
-        let jobs = cluster.run_dispatch("jobs", &options, "--heap 16M --journal /tmp/journal");
+        let jobs = cluster.run_dispatch("jobs", &options, &format!("--heap {heap} --journal /tmp/journal"));
         Self { load: cluster.load(&[jobs], Plan { rate: 1000, saves: 0.02, ..plan }), cluster }
     }
 
@@ -184,6 +188,22 @@ fn survive_every_damage(durability: &str) {
     let noticed = ["moved the replica's data to", "starting without"].map(|text| logs.matches(text).count());
     assert!(noticed[0] + noticed[1].min(1) >= 4, "damage went unnoticed");
     scene.rely_on(victim);
+}
+
+/// The primary has the best log as a rule, and is then the one that the others wait for.
+#[test]
+fn a_large_checkpoint_that_is_found_damaged_after_its_replica_has_joined_is_repaired() {
+    let scene = Scene::with_heap("100M", "disk", light_load());
+    let nodes = scene.await_protected();
+    for store in nodes.map(|node| scene.replica_folder(node).join("store")) {
+        let chain = || files(&store, "increment-").into_iter().chain([store.join("checkpoint")]);
+        let size = || chain().filter_map(|it| fs::metadata(it).ok()).map(|it| it.len()).sum::<u64>();
+        await_value(size, |bytes| *bytes > 80 << 20);
+    }
+    scene.damage(nodes[0], Damage::FlippedCheckpoint, Target::Nodes);
+    assert!(nodes.iter().all(|node| scene.log(*node).contains("read its log")));
+    assert!(scene.log(nodes[0]).contains("can't load the image"));
+    scene.rely_on(nodes[0]);
 }
 
 #[test]

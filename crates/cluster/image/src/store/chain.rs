@@ -130,6 +130,12 @@ pub fn number_of(name: &str) -> Option<u32> {
     if name == WHOLE { Some(0) } else { Link::named(name).map(|link| link.number) }
 }
 
+/// About how many bytes there are to load.
+pub fn size(disk: &Disk, names: &[String]) -> u64 {
+    let files = names.iter().filter(|name| number_of(name).is_some());
+    files.filter_map(|name| disk.path(name).metadata().ok()).map(|it| it.len()).sum()
+}
+
 /// `names` are all that the folder has.
 pub fn find(disk: &Disk, names: &[String]) -> Result<Found, StoreError> {
     let increments = || names.iter().filter_map(|name| Link::named(name));

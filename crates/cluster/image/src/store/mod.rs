@@ -17,6 +17,7 @@ mod chain;
 mod checkpoint;
 mod deleting;
 mod disk;
+mod loader;
 mod log;
 mod lull;
 mod pages;
@@ -50,7 +51,9 @@ pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
+pub use self::loader::{Loaded, Loader};
 use self::lull::Lull;
+use self::recovery::Checkpoint;
 pub use self::recovery::was_never_opened;
 use self::retry::Retries;
 pub use self::salvage::salvage;
@@ -118,6 +121,8 @@ pub struct Options {
     pub next_turn: Option<NextTurn>,
     /// Is called before each read while the store is opened, and may hold that up.
     pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// A checkpoint of so many bytes is left to a [`Loader`], if the log can be read without it.
+    pub puts_off_image_from: Option<u64>,
 }
 
 /// What a folder held. An old copy of the folder can't be told from a current one: only the other replicas know
@@ -126,6 +131,7 @@ pub struct Recovered {
     /// The last `set_meta`.
     pub meta: Option<Vec<u8>>,
     /// The checkpoint, or the last image that was installed: an empty one and a zero mark if there is none.
+    /// It is also empty if the store has a [loader](Store::take_loader).
     pub image: Image,
     pub mark: Mark,
     /// The entries after the mark, not applied.
@@ -292,6 +298,7 @@ pub struct Store {
     thread: Option<JoinHandle<()>>,
     progress: Arc<Progress>,
     wake: Wake,
+    loader: Option<Loader>,
     arriving: Option<Inlet>,
     /// A checkpoint that begins once the log has come to its mark.
     ahead: Option<(Mark, Unsaved)>,
@@ -337,13 +344,18 @@ impl Store {
         let disk = Disk::open(folder, options.clone(), retries)?;
         options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
         let progress = Arc::new(Progress::default());
-        let wake_for_pages = Arc::clone(&wake);
-        let open_pages = || disk.pages.open(pages::OnDisk::new(&disk), move || wake_for_pages());
-        let (log, chain, recovered) =
-            recovery::recover(&disk, &progress, epoch_in, open_pages).inspect_err(|_| {
+        let (log, checkpoint, recovered) =
+            recovery::recover(&disk, &progress, epoch_in, &wake).inspect_err(|_| {
                 disk.retries.give_up();
                 disk.pages.close();
             })?;
+        let (chain, loader) = match checkpoint {
+            Checkpoint::Loaded(chain) => (chain, None),
+            Checkpoint::PutOff(found) => {
+                (None, Some(Loader { disk: disk.clone(), checkpoint: *found, wake: wake.clone() }))
+            }
+        };
+        chain.iter().for_each(|chain| progress.note_checkpoint(chain, recovered.image.checkpoint_size()));
         let (jobs, queue) = mpsc::channel();
         let writer = Writer::new(
             disk.clone(),
@@ -359,6 +371,7 @@ impl Store {
             disk,
             jobs,
             wake: wake.clone(),
+            loader,
             arriving: None,
             ahead: None,
             writer: Arc::clone(&writer),
@@ -376,6 +389,20 @@ impl Store {
             image_size: recovered.image.touched_bytes(),
         };
         Ok((store, recovered))
+    }
+
+    /// There is one if the image has been [put off](Options::puts_off_image_from).
+    pub fn take_loader(&mut self) -> Option<Loader> {
+        self.loader.take()
+    }
+
+    pub fn take_loaded(&mut self, Loaded { image, chain }: Loaded) -> Image {
+        if let Some(chain) = chain {
+            self.progress.note_checkpoint(&chain, image.checkpoint_size());
+            self.send(Job::Loaded(chain));
+        }
+        (self.image_size, self.last_checkpoint) = (image.touched_bytes(), Instant::now());
+        image
     }
 
     /// Replaces any entries from `entry.index` on.

@@ -14,10 +14,11 @@ use bytes::Bytes;
 use super::batch::{Record, Salt};
 use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
+use super::loader::open_pages;
 use super::log::{End, Log, SEGMENT_PREFIX, Segment, segment_name};
 use super::parity::{Mended, Search};
 use super::reader::Reader;
-use super::{EpochIn, Mark, Progress, Recovered, StoreError};
+use super::{EpochIn, Mark, Progress, Recovered, StoreError, Wake};
 use crate::envelope::{self, Envelope};
 use crate::files::PageFile;
 use crate::{Error, Image, is_unreadable};
@@ -32,16 +33,13 @@ const FORMAT: Envelope<1> = Envelope(b'F');
 const SCANNERS: usize = 3;
 /// A replay waits for the disk only when this much of files does, so that a disk that is full can still be loaded.
 const MOST_UNWRITTEN: u64 = 256 << 20;
-/// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
-const CHECKED_AT_ONCE: usize = 4096;
 
-/// `open_pages` is called once the checkpoint has its places in the page file. The log may need many more.
 pub fn recover(
     disk: &Arc<Disk>,
     progress: &Progress,
     epoch_in: EpochIn,
-    open_pages: impl FnOnce(),
-) -> Result<(Log, Option<Chain>, Recovered), StoreError> {
+    wake: &Wake,
+) -> Result<(Log, Checkpoint, Recovered), StoreError> {
     let names = disk.names()?;
     let has = |name: &str| names.iter().any(|found| found == name);
     let salt = match has(FORMAT_NAME) {
@@ -49,20 +47,11 @@ pub fn recover(
         false if is_new(&names) => write_format(disk)?,
         false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
     };
-    let check_pages = |image: &Image| {
-        match image.settled_files().check_first(CHECKED_AT_ONCE) {
-            // The page file finds out for itself whether that lasts.
-            Ok(()) | Err(Error::Unread(_)) => open_pages(),
-            Err(error) => return Err(chain::unreadable(disk, "", error)),
-        }
-        Ok(())
-    };
-    let Found { recovered, segments, end, damage, chain, left_over } =
-        read(disk, (&names, salt), (epoch_in, Extent::WholeLog), check_pages)?;
+    let Found { recovered, segments, end, damage, checkpoint, left_over } =
+        read(disk, (&names, salt), (epoch_in, Extent::WholeLog), |image| open_pages(disk, image, wake))?;
     if let Some(damage) = damage {
         return Err(damage);
     }
-    chain.iter().for_each(|chain| progress.note_checkpoint(chain, recovered.image.checkpoint_size()));
     progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
     let mut log = Log::resume(Arc::clone(disk), salt, end, segments)?;
     log.remove_files(left_over)?;
@@ -70,7 +59,13 @@ pub fn recover(
         // Neither a full nor a slow disk may hold up the start, so it is not synced. The next start looks again.
         let _ = fs::write(disk.path(FORMAT_COPY), sealed(salt));
     }
-    Ok((log, chain, recovered))
+    Ok((log, checkpoint, recovered))
+}
+
+pub enum Checkpoint {
+    Loaded(Option<Chain>),
+    /// The image is empty so far.
+    PutOff(Box<chain::Found>),
 }
 
 pub struct Found {
@@ -79,7 +74,7 @@ pub struct Found {
     end: End,
     /// Why the log may lack a batch that was synced.
     pub damage: Option<StoreError>,
-    chain: Option<Chain>,
+    checkpoint: Checkpoint,
     left_over: Vec<String>,
 }
 
@@ -121,19 +116,27 @@ pub fn read(
     let mut checkpoint = chain::find(disk, names)?;
     let header = std::mem::take(&mut checkpoint.header);
     let mut scan = Scan::new(disk, salt, header.first_batch);
-    let chain = thread::scope(|scope| {
+    let is_large = disk.options.puts_off_image_from.is_some_and(|least| chain::size(disk, names) >= least);
+    let mut chain = thread::scope(|scope| {
         let start = |files| {
             let part = Scan::new(disk, salt, header.first_batch);
             thread::Builder::new().name("store-scan".into()).spawn_scoped(scope, move || part.through(files))
         };
         let parts =
             files.chunks(files.len().div_ceil(SCANNERS).max(1)).map(start).collect::<io::Result<Vec<_>>>()?;
-        let chain = checkpoint.load(disk, &mut image)?;
+        let chain = (!is_large).then(|| checkpoint.load(disk, &mut image)).transpose()?;
         parts.into_iter().try_for_each(|part| scan.merge(part.join().expect("scanning doesn't panic")?))?;
         Ok::<_, StoreError>(chain)
     })?;
 
-    after_checkpoint(&image)?;
+    // An increment in the log can't be replayed without the image.
+    let is_increment = |it: &Record| matches!(it, Record::Installed(mark) if mark.index > header.mark.index);
+    if chain.is_none() && scan.batches.values().flat_map(|it| &it.records).any(is_increment) {
+        chain = Some(checkpoint.load(disk, &mut image)?);
+    }
+    if chain.is_some() {
+        after_checkpoint(&image)?;
+    }
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
     let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, extent, since: 0, chunks: Vec::new() };
     let (mut next_batch, mut last_guard) = (header.first_batch, Guard::Double);
@@ -160,7 +163,9 @@ pub fn read(
     let is_exposed = matches!(last_guard, Guard::None | Guard::Spent);
     let end = End { next_batch, is_exposed, rests_on_parity: last_guard == Guard::Parity };
     let damage = scan.unreadable.or(missing);
-    Ok(Found { recovered, segments: scan.segments, end, damage, chain, left_over: checkpoint.left_over })
+    let left_over = std::mem::take(&mut checkpoint.left_over);
+    let checkpoint = chain.map_or_else(|| Checkpoint::PutOff(checkpoint.into()), Checkpoint::Loaded);
+    Ok(Found { recovered, segments: scan.segments, end, damage, checkpoint, left_over })
 }
 
 struct Replay<'a> {

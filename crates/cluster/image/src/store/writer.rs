@@ -55,6 +55,8 @@ pub enum Job {
     Install(Mark, Box<Unsaved>),
     SaveCopy(Outlet),
     Lull,
+    /// The checkpoint that the store was opened without.
+    Loaded(Chain),
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
     Stop,
@@ -220,6 +222,7 @@ impl Writer {
                 Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
                 Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
                 Job::SaveCopy(outlet) => self.save_copy(outlet)?,
+                Job::Loaded(chain) => self.chain = Some(chain),
                 Job::Lull => self.prepare_for_lull()?,
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {

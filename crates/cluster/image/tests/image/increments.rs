@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use image::store::{Entry, Recovered, StoreError};
+use image::store::{Entry, Options, Recovered, StoreError};
 use image::{Image, PAGE};
 use rand::prelude::*;
 
@@ -67,6 +67,46 @@ fn a_checkpoint_has_only_the_lines_that_changed_and_a_restart_goes_on_with_the_c
     assert!(sizes.len() == 4 && sizes.iter().all(|size| *size <= 4 * PAGE), "{sizes:?}");
     let (_running, recovered) = machine.start();
     assert!(recovered.entries.is_empty());
+    primary.model.assert_matches(&recovered.image);
+}
+
+fn start_without_image(machine: &Machine) -> (Running, Recovered) {
+    machine.open(Options { puts_off_image_from: Some(0), ..Options::default() }).unwrap()
+}
+
+#[test]
+fn a_store_takes_entries_before_its_image_is_loaded_and_then_goes_on_with_its_chain() {
+    let machine = Machine::new();
+    let (running, mut primary) = chain_of(&machine, 3);
+    drop(running);
+    let (mut running, mut recovered) = start_without_image(&machine);
+    assert_eq!((recovered.image.index(), recovered.mark.index, recovered.entries.len()), (0, 4, 1));
+    primary.poke();
+    recovered.entries.push(commit(&mut primary, &mut running));
+    running.sync().unwrap();
+
+    let loaded = running.store.take_loader().unwrap().load(recovered.image).unwrap();
+    let image = replayed(Recovered { image: running.store.take_loaded(loaded), ..recovered });
+    primary.model.assert_matches(&image);
+    running.checkpoint(image.index(), &image);
+    drop(running);
+    assert_eq!(increments(&machine).len(), 4);
+    primary.model.assert_matches(&machine.start().1.image);
+}
+
+#[test]
+fn a_store_whose_log_has_an_increment_loads_its_image_at_once() {
+    let machine = Machine::new();
+    let (mut running, mut primary) = chain_of(&machine, 0);
+    let basis = primary.image.index();
+    primary.poke();
+    let index = cut(&mut primary).index;
+    primary.image.settle(index);
+    running.store.install(mark(index), basis, &primary.image);
+    running.sync().unwrap();
+    drop(running);
+    let (mut running, recovered) = start_without_image(&machine);
+    assert!(running.store.take_loader().is_none() && recovered.mark.index == index);
     primary.model.assert_matches(&recovered.image);
 }
 

@@ -41,12 +41,12 @@ impl Machine {
     }
 
     fn start_as_it_is(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
+        self.open(Options { blobs, ..Options::default() })
+    }
+
+    pub fn open(&self, options: Options) -> Result<(Running, Recovered), StoreError> {
         let (wake, news) = mpsc::channel();
-        let options = Options {
-            blobs,
-            device: Some(faulty_disk::device(self.0.path().join("fault"))),
-            ..Options::default()
-        };
+        let options = Options { device: Some(faulty_disk::device(self.0.path().join("fault"))), ..options };
         let epoch_in = |entry: Entry| Some(entry.bytes).filter(|bytes| !bytes.is_empty());
         let (store, recovered) = Store::open(&self.folder(), options, epoch_in, move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))

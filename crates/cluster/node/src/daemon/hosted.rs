@@ -55,6 +55,8 @@ pub(super) struct Status {
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,
     pub watchdog: Watchdog,
+    /// Whether the latest process has yet to report, which it does once it has loaded.
+    pub is_unloaded: bool,
     pub ended: bool,
     /// Whether its node has done what it can to have the machine's tree ready.
     pub has_system_files: bool,
@@ -153,6 +155,7 @@ impl Hosted {
             flight: None,
             peers: BTreeMap::new(),
             watchdog: Watchdog::default(),
+            is_unloaded: false,
             ended: false,
             has_system_files: false,
             unlaunched_since: None,

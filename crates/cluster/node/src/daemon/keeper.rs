@@ -208,6 +208,7 @@ impl Keeper {
 
     fn note_answer(&self, notice: &Notice) {
         let status = &mut *self.hosted.status();
+        status.is_unloaded &= !matches!(notice, Notice::Report(_));
         let report = if let Notice::Report(report) = notice { report } else { &status.report };
         let is_primary = report.role == ReplicaRole::Primary;
         let is_urgent = is_primary && status.activity != Activity::Quiet;
@@ -258,6 +259,7 @@ impl Keeper {
             incarnation,
             jail: jail.clone(),
             credentials,
+            loads_first: std::mem::replace(&mut status.is_unloaded, true),
         };
         line.channel.try_send(&start, Some(self.daemon.shared_times.as_fd()))?;
         for file in marker.files() {

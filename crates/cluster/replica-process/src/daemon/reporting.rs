@@ -189,7 +189,10 @@ impl Daemon {
         replica: &TimedReplica,
         service: &Service,
     ) -> Result<()> {
-        let image = service.image();
+        let Some(image) = service.loaded_image() else {
+            return self
+                .send(&Notice::Pong(Counters { age: replica.clock.zero.elapsed(), ..counted.clone() }));
+        };
         // The kernel also counts what is allocated and not yet written.
         let (memory, allocated) = match service.primary() {
             Some(primary) => (primary.sandbox().memory_bytes(), primary.committed().disk.bytes),

@@ -207,10 +207,12 @@ impl Peers {
         request: CopyRequest,
         connection: Box<Connection>,
         replica: &Replica,
-        image: &Image,
+        image: Option<&Image>,
     ) {
-        let mark = replica.mark().context("this image is not fit to copy");
-        if let Err(error) = mark.and_then(|mark| self.copies.serve(connection, request, image, mark)) {
+        let source = image.zip(replica.mark()).context("this image is not fit to copy");
+        if let Err(error) =
+            source.and_then(|(image, mark)| self.copies.serve(connection, request, image, mark))
+        {
             tracing::info!("refused a copy: {error}");
         }
     }
@@ -221,13 +223,15 @@ impl Peers {
         step: Step,
         frame: Bytes,
         replica: &Replica,
-        image: &Image,
+        image: Option<&Image>,
     ) {
         let Step::Request(request) = step else { return self.copies.hear_far(from, id, &step, frame) };
         let Ok(transfer) = Transfer::new(&self.links, from, id) else { return };
         self.links.hurry(from);
-        let mark = replica.mark().context("this image is not fit to copy");
-        if let Err(error) = mark.and_then(|mark| self.copies.serve_far(transfer, request, image, mark)) {
+        let source = image.zip(replica.mark()).context("this image is not fit to copy");
+        if let Err(error) =
+            source.and_then(|(image, mark)| self.copies.serve_far(transfer, request, image, mark))
+        {
             tracing::info!("refused a copy: {error}");
             transfer.end(&mut self.links);
         }

@@ -36,6 +36,8 @@ use crate::program::{Primary, Program};
 
 /// Who has the image.
 pub(crate) enum Role {
+    /// The thread that [loads](crate::loading) it.
+    Loading,
     Backup(Box<Image>),
     Primary(Box<Primary>),
     /// Only within a promotion or a demotion.
@@ -82,10 +84,9 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore, image: Image) -> Self {
+    pub fn new(node: NodeId, assignment: Assignment, blobs: BlobStore) -> Self {
         let (lacks_files, missing_files, program_error, suspect, files_requests, commit_requests) =
             Default::default();
-        let role = Role::Backup(Box::new(image));
         Self {
             node,
             assignment,
@@ -98,7 +99,7 @@ impl Service {
             missing_files,
             blobs,
             sources: Sources::default(),
-            role,
+            role: Role::Loading,
             warmer: Warmer::default(),
             program_error,
             suspect,
@@ -107,10 +108,20 @@ impl Service {
         }
     }
 
+    pub fn take_image(&mut self, image: Image) {
+        debug_assert!(matches!(self.role, Role::Loading));
+        self.role = Role::Backup(Box::new(image));
+    }
+
     pub fn image(&self) -> &Image {
+        self.loaded_image().expect("a replica that is loading only votes and acknowledges")
+    }
+
+    pub fn loaded_image(&self) -> Option<&Image> {
         match &self.role {
-            Role::Backup(image) => image,
-            Role::Primary(primary) => primary.sandbox().image(),
+            Role::Loading => None,
+            Role::Backup(image) => Some(image),
+            Role::Primary(primary) => Some(primary.sandbox().image()),
             Role::Changing => unreachable!("nothing looks at the image while it changes hands"),
         }
     }

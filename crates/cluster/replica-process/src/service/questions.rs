@@ -30,7 +30,7 @@ impl Service {
         file: Option<OwnedFd>,
         replica: &mut TimedReplica,
     ) -> Result<Option<Answer>> {
-        let image = self.image();
+        let image = self.loaded_image().context("this replica is loading its image: try again")?;
         Ok(Some(match question {
             Question::Logs { from } => {
                 ensure!(!image.is_torn(), "this replica is being copied to: ask another");

@@ -2,6 +2,9 @@
 //!
 //! An election is one step, and so is bringing one log level with the primary's. An acknowledgement still counts
 //! after its sender has died, as one on the network would. A machine that never returns takes no more steps.
+//!
+//! A replica votes and acknowledges before it has loaded its image, and the load may find that damaged. So the disk of one
+//! that has restarted may turn out empty at any later time. That it can't lead meanwhile only takes steps away.
 
 use stateright::{Model, Property};
 use wire::Durability;
@@ -270,6 +273,9 @@ impl Model for Group {
                 steps.extend(roll_backs.filter(|_| !state.has_ruined_a_disk));
                 let resumes = (0..=node.log.len()).map(|entries| Step::Resume { node: one, entries });
                 steps.extend(resumes.filter(|_| self.0 == Durability::Disk));
+            }
+            if state.restarts == MAX_RESTARTS && node.life > 0 && !state.has_ruined_a_disk {
+                steps.push(Step::RollBack { node: one, entries: 0 });
             }
             let seated = node.membership().map_or(0, |(_, membership)| {
                 (0..NODES).map(|node| u8::from(membership.has_node(node)) << node).sum()
