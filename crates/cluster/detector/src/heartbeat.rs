@@ -1,6 +1,7 @@
 //! What nodes tell each other of the replicas that they share, and how often.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use model::{NodeId, ServiceId};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use crate::peers::{Cause, Peer, Peers};
 use crate::settings::heartbeats::{FEW_REPLICAS, LARGE, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
 use crate::settings::process::STARVED;
-use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS, OUTLAST_BY};
+use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS, GRACE, OUTLAST_BY};
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +30,8 @@ pub enum Verdict {
     Gone(Incarnation),
     /// Alive, and late with its answers because it is working or waiting for a core.
     Busy(Incarnation),
-    /// Its machine's pulse is overdue by so many ms. A backup suspects a primary that is itself silent for as long.
-    Late(Incarnation, u8),
+    /// Its machine's pulse is overdue by its [grace](Detector::grace). A backup suspects a primary that is silent for as long.
+    Late(Incarnation),
     /// A primary that should have left its machine for want of cores. Until it has, it is still good to copy from.
     Starved(Incarnation),
     /// Its machine is heard, and says that the process is stopped, blocked or ending, or has worked for too long.
@@ -46,7 +47,7 @@ impl Verdict {
     /// Of a process that is alive, busy or not.
     pub fn incarnation(self) -> Option<Incarnation> {
         match self {
-            Self::Alive(it) | Self::Busy(it) | Self::Late(it, _) | Self::Starved(it) => Some(it),
+            Self::Alive(it) | Self::Busy(it) | Self::Late(it) | Self::Starved(it) => Some(it),
             Self::Suspected | Self::Stuck | Self::Gone(_) => None,
         }
     }
@@ -245,6 +246,11 @@ impl Detector {
 
     pub fn hear_pulse(&mut self, from: NodeId, arrived: Option<Moment>) {
         self.peers.pulses.hear(from, arrived);
+    }
+
+    /// By how much a node's pulse may be overdue.
+    pub fn grace(&self, node: NodeId) -> Duration {
+        self.peers.pulses.grace(node).unwrap_or(GRACE)
     }
 
     /// When a node will be late, if that is before the next pulse is due.

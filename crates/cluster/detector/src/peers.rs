@@ -226,11 +226,10 @@ impl Peers {
         for (peer, watch) in &mut self.watches {
             if let Some(Verdict::Alive(incarnation) | Verdict::Busy(incarnation)) = watch.verdict
                 && watch.last.is_some_and(Health::has_pulses)
-                && let Some(grace) = self.pulses.lateness(peer.1)
+                && self.pulses.is_late(peer.1)
                 && self.timeouts.after(peer.1, watch.last) == SHORTEST
             {
-                let late = Verdict::Late(incarnation, grace.as_millis().try_into().unwrap_or(u8::MAX));
-                self.changes.push((*peer, *watch.verdict.insert(late)));
+                self.changes.push((*peer, *watch.verdict.insert(Verdict::Late(incarnation))));
             }
         }
     }

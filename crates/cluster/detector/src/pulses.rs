@@ -87,10 +87,12 @@ impl Pulses {
         }
     }
 
-    /// If a node is late: the grace that it has had.
-    pub fn lateness(&self, node: NodeId) -> Option<Duration> {
-        let record = self.records.get(&node)?;
-        record.grace().filter(|grace| record.silence >= PULSE + *grace)
+    pub fn grace(&self, node: NodeId) -> Option<Duration> {
+        self.records.get(&node)?.grace()
+    }
+
+    pub fn is_late(&self, node: NodeId) -> bool {
+        self.grace(node).is_some_and(|grace| self.records[&node].silence >= PULSE + grace)
     }
 
     /// When the next node will be late, if that is before the next pulse is due.

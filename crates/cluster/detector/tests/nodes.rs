@@ -121,7 +121,7 @@ impl Nodes {
             }
         }
         let changes = detector.changes();
-        self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(..))).count();
+        self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(_))).count();
         let suspected = changes.into_iter().filter(|(_, verdict)| verdict.is_suspicion());
         suspected.map(|(peer, _)| (index, peer.1, detector.cause(peer).unwrap())).collect()
     }

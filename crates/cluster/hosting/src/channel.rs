@@ -64,6 +64,8 @@ pub enum Order {
     Peer {
         node: NodeId,
         verdict: Verdict,
+        /// By how much that node's pulse may be overdue.
+        grace: Duration,
     },
     /// An encoded message from a gateway that doesn't know this replica's own port.
     FromGateway(GatewayId, Vec<u8>),

@@ -88,7 +88,9 @@ impl LoadTurns {
 
     fn hear(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) {
         match &order {
-            Order::Peer { node, verdict } if verdict.incarnation().is_none() => _ = self.running.remove(node),
+            Order::Peer { node, verdict, .. } if verdict.incarnation().is_none() => {
+                _ = self.running.remove(node)
+            }
             Order::Peer { node, .. } if now < self.began + HEAD_START => _ = self.running.insert(*node),
             Order::FromGateway(_, bytes)
                 if Inbound::decode(bytes).is_some_and(|it| it.body == InboundBody::Ask) =>
@@ -142,7 +144,11 @@ mod tests {
         let at = |millis| began + Duration::from_millis(millis);
         let [mut turns, neighbour] = [(); 2].map(|()| LoadTurns::new(machine, began, 3));
         for &(millis, node, verdict) in heard {
-            turns.hear(at(millis), Order::Peer { node: node.parse().unwrap(), verdict }, None);
+            turns.hear(
+                at(millis),
+                Order::Peer { node: node.parse().unwrap(), verdict, grace: Duration::ZERO },
+                None,
+            );
         }
         assert!(neighbour.has_come(at(neighbour_read_at)) && turns.orders.len() == heard.len());
         turns.has_come(at(millis))

@@ -55,11 +55,11 @@ impl Default for Daemon {
     }
 }
 
-pub fn input(node: NodeId, verdict: Verdict) -> Input {
+pub fn input(detector: &Detector, node: NodeId, verdict: Verdict) -> Input {
     match verdict {
         Verdict::Alive(_) => Input::Alive(node),
         Verdict::Busy(_) => Input::Busy(node),
-        Verdict::Late(_, millis) => Input::Late(node, Duration::from_millis(millis.into())),
+        Verdict::Late(_) => Input::Late(node, detector.grace(node)),
         Verdict::Starved(_) => Input::Starved(node),
         Verdict::Suspected => Input::Suspected(node),
         Verdict::Stuck => Input::Stuck(node),
@@ -172,12 +172,14 @@ impl World {
             self.trace(format_args!("n{index} finds {node} {verdict:?}"));
             let other = self.index_of(node).expect("it is a machine");
             self.machines[index].daemon.verdicts[other] = Some(verdict);
-            self.happen_after(Duration::ZERO, index, Happening::Input(input(node, verdict)));
+            let input = input(&self.machines[index].daemon.detector, node, verdict);
+            self.happen_after(Duration::ZERO, index, Happening::Input(input));
         }
         for other in 0..MACHINES {
             let (node, daemon) = (self.machines[other].node, &mut self.machines[index].daemon);
             if std::mem::take(&mut daemon.is_misinformed[other]) {
-                let input = daemon.verdicts[other].map_or(Input::Alive(node), |verdict| input(node, verdict));
+                let input =
+                    daemon.verdicts[other].map_or(Input::Alive(node), |it| input(&daemon.detector, node, it));
                 self.happen_after(Duration::ZERO, index, Happening::Input(input));
             }
         }

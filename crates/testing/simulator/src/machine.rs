@@ -200,7 +200,10 @@ impl World {
         machine.is_assigned = true;
         machine.incarnation += 1;
         let verdicts = self.machines.iter().zip(self.machines[index].daemon.verdicts);
-        inputs.extend(verdicts.filter_map(|(other, verdict)| Some(daemon::input(other.node, verdict?))));
+        let detector = &self.machines[index].daemon.detector;
+        inputs.extend(
+            verdicts.filter_map(|(other, verdict)| Some(daemon::input(detector, other.node, verdict?))),
+        );
         inputs.into_iter().for_each(|input| replica.handle(now, input));
         if is_founder {
             // It refuses if its disk has a group already.

@@ -86,7 +86,8 @@ struct HeartbeatLoop {
 
 /// What another thread passes on, since that takes locks.
 enum Finding {
-    Verdict(Peer, Verdict, Option<Cause>),
+    /// With its cause, and the grace of that node's pulses.
+    Verdict(Peer, Verdict, Option<Cause>, Duration),
     Absent(Vec<Peer>),
     /// A primary here should hand over to that node.
     Handover(Peer),
@@ -127,13 +128,13 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
     come_first();
     for finding in findings {
         match finding {
-            Finding::Verdict((service, node), verdict, cause) => {
+            Finding::Verdict((service, node), verdict, cause, grace) => {
                 let Ok(hosted) = daemon.hosted(service) else { continue };
                 cause
                     .and_then(Cause::lack)
                     .into_iter()
                     .for_each(|lack| hosted.note_flight(Flight { from: node, lack }));
-                hosted.judge_peer(node, verdict);
+                hosted.judge_peer(node, verdict, grace);
                 if let Some(cause) = cause {
                     tracing::warn!(service = %hosted.original.name, "suspecting the replica on {node}: {cause}");
                 }
@@ -295,7 +296,7 @@ impl HeartbeatLoop {
     fn pass_verdicts(&mut self) {
         for (peer, verdict) in self.detector.changes() {
             let cause = self.detector.cause(peer).filter(|_| verdict.is_suspicion());
-            let _ = self.findings.send(Finding::Verdict(peer, verdict, cause));
+            let _ = self.findings.send(Finding::Verdict(peer, verdict, cause, self.detector.grace(peer.1)));
         }
     }
 }

@@ -275,9 +275,9 @@ impl Hosted {
         self.status().flight = Some((Instant::now(), flight));
     }
 
-    pub fn judge_peer(&self, node: NodeId, verdict: Verdict) {
+    pub fn judge_peer(&self, node: NodeId, verdict: Verdict, grace: Duration) {
         self.status().peers.insert(node, verdict);
-        self.tell(&Order::Peer { node, verdict });
+        self.tell(&Order::Peer { node, verdict, grace });
     }
 
     /// The socket just closes if there is no process to take it.

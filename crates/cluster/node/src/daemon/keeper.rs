@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use detector::settings::pulses::GRACE;
 use detector::{Activity, Duty};
 use hosting::board::Board;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
@@ -272,7 +273,10 @@ impl Keeper {
         line.tell(&Order::ForgottenGateways(forgotten.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
-        status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));
+        status
+            .peers
+            .iter()
+            .for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict, grace: GRACE }));
         if status.has_system_files {
             line.tell(&Order::SystemFilesTaken);
         }

@@ -94,12 +94,18 @@ impl Peers {
         }
     }
 
-    pub fn judge(&mut self, now: Instant, node: NodeId, verdict: Verdict, replica: &mut TimedReplica) {
+    pub fn judge(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        (verdict, grace): (Verdict, Duration),
+        replica: &mut TimedReplica,
+    ) {
         tracing::info!(%node, ?verdict, "heartbeats");
         match verdict {
             Verdict::Alive(_) => replica.tell(Input::Alive(node)),
             Verdict::Busy(_) => replica.tell(Input::Busy(node)),
-            Verdict::Late(_, millis) => replica.tell(Input::Late(node, Duration::from_millis(millis.into()))),
+            Verdict::Late(_) => replica.tell(Input::Late(node, grace)),
             Verdict::Starved(_) => replica.tell(Input::Starved(node)),
             Verdict::Suspected => replica.tell(Input::Suspected(node)),
             Verdict::Stuck => replica.tell(Input::Stuck(node)),
