@@ -50,6 +50,7 @@ Two fifths of that was taking an empty list after each system call, which is now
 
 - **The last window's share of lost time, for the whole wait.** Beside 16 busy loops, a backlog of 5 s that was worked off after they had ended was "77% the program". With the sums over each request's life it is 94% the cores.
 - **A limit that shows in 8 of the last 32 windows.** The first report of overload came sooner than that, and blamed the machine. Now the time lost to each is compared.
-- **The flush time that peers tell.** It goes in steps of 25 ms, so flushes of 20 ms were blamed on the backups. The primary's own disk now fills in.
+- **The flush time that peers tell.** It goes in steps of 25 ms, so flushes of 20 ms were blamed on the backups. The primary's own disk now fills in, and they are 87% the disks'.
+- **Run queues and stolen time alone.** A machine that was frozen for 70% of the time showed in neither, and was "53% gathering and cuts". With the daemon's measure of standstills it is 57% the cores.
 - **For an unread request, what the last reader waits for.** With a thread for each connection, half of the looks found it waiting for its own client. Ready threads now count first.
 - A request of 199 ms that `load` never saw was probably of its final read-back: `why` showed none when it was asked during the load.
