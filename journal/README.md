@@ -69,6 +69,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
 - [Finding a record without a search](finding-records.md). One array, with short values in place, and a table of hints before the tree.
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
+- [What reaches the disk](disk-bytes.md). Every byte accounted for; a parity in the place of a double; the room that files take; stalls in the queue of the disk.
 - [How fast to write a checkpoint](checkpoint-pace.md). Eight times as fast as the log grows, and not at all for an image that is only growing.
 - [Checkpoints of what changed](incremental-checkpoints.md). Each page knows which of its lines have changed, and a checkpoint adds those to a chain of files.
 - [The lines that changed since any moment](changed-lines.md). A page remembers its last three changes, and every export has only those lines.
