@@ -31,3 +31,22 @@ So a batch now goes 32 kB at a time, and stands still while an acknowledgement i
 Having the primary turn to the other backup meanwhile was not built: that one applies just after its own batches, so the two would fall into step.
 
 **The simulator found** that a batch which began at the end of a turn left a deadline in the past. It now begins in that turn.
+
+## Pauses between the slices
+
+A backup's turns were timed by the thread's CPU, on a busy machine. Applying took 2% of its time, in slices of 0.25 ms. But the next slice was due after 5 µs, so several went in one turn, and a batch held its core for 7 to 9 ms on end.
+Now slices are 0.5 ms apart. A late batch goes in slices too, and so does one that the primary has asked about. Of an overfull one only the excess goes at once.
+
+| A busy backup, in 20 s | Before | After |
+|---|---|---|
+| Time in turns of over 1 ms, ms | 44 to 180 | 48 to 85 |
+| The longest turn, ms | 3.6 to 7.7 | 2.4 to 5.7 |
+
+**It costs both backups 2 to 4 µs a request,** for colder caches and more wake-ups. **No gain at p99 was shown.** The comparison of this change alone met a host that withheld CPU, and both builds had 80 ms and more.
+Together with [the parity](disk-bytes.md) and [changed lines](changed-lines.md), eight services had 24.0, 20.3 and 23.4 ms, against 20.7, 34.7 and 23.3, on cores that were 80% busy.
+
+**A wrong guess,** which that commit's message states as the cause: that the primary checks on a busy backup two or three times a second. Each acknowledgement puts the check off. The test showed it, by passing without that part of the change, and now provokes a check.
+
+**Not built: a thread that applies.** It would save a commit at most one slice, in 3% of the time, and no CPU. Every turn reads the image, so each reader would have to wait for that thread or do without.
+
+**Left:** giving back free memory takes a backup about 4 ms, at ever longer intervals once it has few turns. The rest of the longest turns was not traced.

@@ -67,6 +67,8 @@ A batch that needed its parity keeps it until the next checkpoint. Release 0.3 w
 
 The old whole image is deleted in the background, unless each checkpoint is whole, as a heavy writer's are. Spare segments are kept only for what the next round of the log is likely to take.
 
+**Loading after a power cut** was timed only beside other work, and shows nothing: 0.8 to 1.2 s, against 0.6 to 1.3. Soon after a fill a replica now reads a checkpoint and spare segments, where it read the fill's log and applied it after the election.
+
 **The peak stays.** The old image and the new take twice its size, so the chain and the log would have to fit 128 MB.
 
 - *Shorter chains* would do that for 200 MB, with a whole image after every 600 MB of log, which adds a fifth to all writes. For 2 GB it would triple them.

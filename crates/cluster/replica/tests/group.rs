@@ -932,6 +932,10 @@ fn a_busy_backup_applies_a_slice_at_a_time_though_its_primary_checks_on_it_or_it
                     output: vec![],
                 });
             }
+            if step % 700 == 699 {
+                // That makes the primary check on them.
+                (1..3).for_each(|backup| group.replicas[0].handle(group.now, Input::Alive(node(backup))));
+            }
             let before = applied(&group);
             group.wait(applying::BETWEEN_SLICES);
             most =
