@@ -7,7 +7,7 @@
 ## The timeline
 
 `bench machine --heap 200M --test crash --runs 4 --duration 1s --warm-up 5s --impatient`, and the same with `freeze` beside it on other cores. The machine had 32 quiet cores of an AMD EPYC, and one disk. The builds had no profile, and logged each step.
-They took turns, three runs each. The first run before the change hit its time limit of 110 s, and printed nothing; we don't know why. Each fault moved three to eight primaries.
+They took turns, three runs each. The first run before the change hit its time limit of 110 s, and printed nothing; we don't know why. Each fault moved two to eight primaries.
 
 | ms from the last append, in most failovers | Before | After |
 |---|---|---|
@@ -35,7 +35,7 @@ It gained about 30 ms by itself, and as much again of backlog.
 | Two empty looks in a row | The sender's and the observer's phases drift, so one empty look is sure to come. Counted in looks, that is a delay of 10 ms, and earns 40. |
 | **Time each pulse by its arrival, and look again at the moment when one will be too late** | It costs a further wake-up only when a pulse is missing. |
 
-A real-time thread on a guest whose 32 cores all compiled woke 4 to 13 ms late about once a second, and never that late for minutes when its cores were free. So a crowded machine soon has a record that earns it 50 ms or more.
+A real-time thread on a guest whose 32 cores all compiled woke 4 to 13 ms late about once a second, and never that late in two minutes in which its cores were free. So a crowded machine soon has a record that earns it 50 ms or more.
 What remains is the first long pause of a machine that was calm. The short grace therefore takes a record of 5 s, and neither machine may be pressed.
 
 The grace first travelled in the verdict, which heartbeats carry too. That changed their encoding, and the fixture of protocol 6 caught it.
@@ -50,7 +50,7 @@ Turning the pacer off would have changed long and shaped paths too. A test that 
 
 ## What is left
 
-In the first 30 ms after a promotion, the program gets 13 ms of CPU, and its profile is flat: faults take 1.6. Its primary, which compares and packs, mostly shares its core. They answer about 4,000 packets a second at first, which is just the rate at which requests come.
+In the first 30 ms after a handover, on three cores of an Intel guest, the program gets 13 ms of CPU, and its profile is flat: faults take 1.6. Its primary, which compares and packs, mostly shares its core. They answer about 4,000 packets a second at first, which is just the rate at which requests come.
 All connections share the program's turns, so the oldest request waits until nearly the whole backlog is gone, new requests included. The last epochs of that last 25 to 50 ms.
 
 | Tried, with three services on three cores | The median wait, ms | Failovers |
