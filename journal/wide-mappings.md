@@ -61,7 +61,7 @@ which also spares them unmapping the granules from every process.
 - A child in a crowd that reads all of its parent's heap takes a fault for each page, where its page tables used to be filled for it.
 - A warm process takes 48 kB more for its stack, and has twice as much of the kernel's heap in its page tables.
 - **New host processes still cost 3.3 ms each, in series:** 0.5 to make one, 17 mappings, and about 150 first faults. So a thousand connections that come at once, or a promotion with no
-  warm sandbox, take about 3 s.
+  warm sandbox, take about 3 s. Impatient clients multiply that: after a power cut under the load, prefork workers had their rate back 6 s after their first answers, and the forking server 12 s.
 - **A forking server takes 330 to 390 connections of eight requests a second here,** from 170 to 210. Each costs 2.5 ms of one core, with a flat profile: 0.5 for its nine cuts, 1.1 in the
   program and the kernel, 0.3 for changing hands, and 0.1 for its records. No function has over 5%.
 - A mapped file is still brought [a few pages at a time](bug-cold-mapped-file.md), at 100 µs for each fault.
