@@ -19,6 +19,8 @@ use crate::hangs::HangGuard;
 
 const PAGES: usize = 512;
 const LENGTH: usize = PAGES * abi::PAGE_SIZE as usize;
+/// As in `wide_heap.c`.
+const FEW_PAGES: usize = 50;
 const PRIVATE: &[&str] = &["/counter"];
 const SHARED: &[&str] = &["/counter", "shared"];
 
@@ -93,47 +95,50 @@ fn no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut() {
 }
 
 fn no_write_is_lost_from_a_wide_mapping_whose_pages_are_reclaimed() {
-    write_widely(b"f", 50);
+    write_widely("f", FEW_PAGES);
 }
 
 fn no_write_is_lost_from_a_wide_mapping_whose_log_overruns_and_whose_pages_are_reclaimed() {
-    write_widely(b"m", 6000);
+    write_widely("m", 6000);
 }
 
 /// After a write, the host reclaims what it can. The mapping then meets a cut, or is unmapped, or loses its space.
-fn write_widely(order: &'static [u8], pages: usize) {
+/// Each case has a sandbox of its own, since a later look at the witness would find what an earlier step had lost.
+fn write_widely(order: &'static str, pages: usize) {
     const LENGTH: usize = 80 << 20;
-    let on_its_own_thread = thread::spawn(move || {
-        for (heap, endings) in [("shared", &["", "p", "x"][..]), ("inherited", &["", "p"])] {
+    let cases = [("shared", ""), ("shared", "p"), ("shared", "x"), ("inherited", ""), ("inherited", "p")];
+    for (heap, ending) in cases {
+        let on_its_own_thread = thread::spawn(move || {
             let mut counter = Counter::start("sandbox/wide_heap.c", &["/counter", heap]);
-            counter.ask(b"-");
-            for ending in endings {
-                // The sandbox is served so seldom that its logs are not read meanwhile.
-                let guard = &mut HangGuard::new();
-                let mut carry_out = |order: &[u8]| {
-                    counter.sandbox.give_input(order);
-                    while !counter.sandbox.has_output() {
-                        guard.check().unwrap();
-                        run_for(&mut counter.sandbox, Duration::from_micros(100)).unwrap();
-                        thread::sleep(Duration::from_millis(15));
-                    }
-                    // That ends no epoch.
-                    counter.sandbox.take_output().unwrap();
-                };
-                carry_out(order);
-                let processes = mapping_widely();
-                assert!(!processes.is_empty() || !sandbox::can_track_without_traps().unwrap());
-                // It refuses a range with gaps, though only after it has done the rest.
-                processes.into_iter().for_each(|process| _ = advise(process, LENGTH, libc::MADV_PAGEOUT));
-                if !ending.is_empty() {
-                    carry_out(ending.as_bytes());
-                }
-                counter.commit();
+            counter.ask(b"f");
+            counter.let_fall_asleep();
+            let processes = mapping_widely();
+            assert!(!processes.is_empty() || !sandbox::can_track_without_traps().unwrap());
+
+            carry_out_unwatched(&mut counter, order);
+            // It refuses a range with gaps, though only after it has done the rest.
+            processes.into_iter().for_each(|process| _ = advise(process, LENGTH, libc::MADV_PAGEOUT));
+            if !ending.is_empty() {
+                carry_out_unwatched(&mut counter, ending);
             }
-            assert_eq!(counter.fail_over().ask(b"c"), (endings.len() * pages).to_string(), "{heap}");
-        }
-    });
-    on_its_own_thread.join().unwrap();
+            counter.commit();
+            let expected = (FEW_PAGES + pages).to_string();
+            assert_eq!(counter.fail_over().ask(b"c"), expected, "{heap}, and then {ending:?}");
+        });
+        on_its_own_thread.join().unwrap();
+    }
+}
+
+/// Ends no epoch, and serves the sandbox so seldom that its logs are not read meanwhile.
+fn carry_out_unwatched(counter: &mut Counter, order: &str) {
+    let mut guard = HangGuard::new();
+    counter.sandbox.give_input(order.as_bytes());
+    while !counter.sandbox.has_output() {
+        guard.check().unwrap();
+        run_for(&mut counter.sandbox, Duration::from_micros(100)).unwrap();
+        thread::sleep(Duration::from_millis(15));
+    }
+    counter.sandbox.take_output().unwrap();
 }
 
 /// Raises every counter four times: `disturbed` does the second round, and a failover comes before the last.
