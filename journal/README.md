@@ -261,6 +261,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
 - [Forked workers fell behind if their memory was sparse, or differed all over](bug-workers-outgrow-their-copies.md).
 - [Writes all over a sparse mapped file take seconds, every time](bug-too-many-windows.md).
+- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
@@ -604,7 +605,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
-- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [After a failover, forked workers stayed slow for good](bug-workers-copy-their-table.md).
 - [A passing shortage of memory cost a service its state](bug-passing-shortage.md).
 - [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](bug-protection-across-mappings.md).

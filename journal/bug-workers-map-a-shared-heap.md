@@ -20,4 +20,5 @@
 - **Open.** Workers that write all over the heap stall as before. For readers the wait still grows with workers times heap, and can pass 3 s on a crowded machine. Untried: mapping shared memory in a warm sandbox.
 - **The collapse of a forking server** [on full cores](checks-before-the-release.md#the-final-runs) may have had this cause or [the copies](bug-workers-copy-their-table.md). That is not shown.
   In one later run, that server of 2 GB was alone in its cluster, with the development build and on those crowded cores. It waited 5.7 s after a crash, and then caught up.
-- **Mended** by [wide mappings](wide-mappings.md), which replace the read-only runs.
+- **Since then** [wide mappings](wide-mappings.md) have replaced the read-only runs, and the test's writers waited 0.4 s on four free cores. In 20 runs on cores that other tests and builds
+  shared, they waited 0.5 to 3.5 s, and over 3 s twice. Where that time went was not measured, so the test keeps its mark.
