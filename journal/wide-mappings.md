@@ -52,7 +52,7 @@ which also spares them unmapping the granules from every process.
 - **Bringing the heap while the program runs** ("Bring a shared heap from the image while the program runs" has the code). It should have saved 0.29 s. With three of four cores at
   that, the program got 80 first turns done in 200 ms, not 300, and four runs of four had 360 to 1,150 resets, against none. A first guess was the copy, which was indeed
   slow and is mended, and a second that carriers woke behind the fillers. Neither was all of it. It was not tried on more cores.
-- **More cores for first turns.** Not tried: with the mappings made, a first turn is 350 µs, half of it under the kernel's lock.
+- **More cores for first turns.** Not tried: with the mappings made, a first turn was 350 µs with 55 faults, before the stacks and the heap were filled.
 
 ## What it costs, and what is left
 
