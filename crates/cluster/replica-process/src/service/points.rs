@@ -25,7 +25,10 @@ impl Service {
         ensure!(self.primary().is_none(), "{node} is the primary");
         let mark = replica.mark().filter(|_| has_settled(replica, Some(request.at_least)));
         let mark = mark.with_context(|| format!("{node} is behind"))?;
+        let revision = records::record(image).revision_for(records::identity(image, self.assignment.service));
+        // The last point of a removed service must have its program alive.
         ensure!(!self.assignment.intent.is_removal, "it is being removed");
+        ensure!(revision <= self.assignment.intent.revision, "{node} has yet to hear of its last change");
         let spec = records::spec(image).filter(|it| it.archive.is_some() && !records::is_stopping(image));
         let spec = spec.context("it is starting, stopping or being updated")?;
 
@@ -43,7 +46,6 @@ impl Service {
         let mut export = image.export_for_archive(last.map_or(0, |it| it.index));
         let (tree, state_version) =
             (spec.program.tree.or(Sandbox::first_tree_of(image)), self.assignment.placement.state_version);
-        let revision = records::record(image).revision_for(records::identity(image, self.assignment.service));
         let (program, is_ending, blobs) =
             (records::program_state(image), Sandbox::is_ending(image), self.blobs.clone());
         let send = move || {
