@@ -44,3 +44,23 @@ The price is two commits for each point, as for an export: one so that the point
 - **A backup that has just been copied is asked last.** All of its pages are stamped with that copy's index. Under faults, three steps in forty had the whole heap.
 - **A key is optional,** as for backups, since a lost one loses all history.
 - **Tests' clusters have no archive unless they ask for one.** `dev up` has.
+
+## What was measured
+
+All on four cores of a busy machine, with disks in memory and the optimized test build.
+
+**Faults.** `dispatch` at 64 MB had the reference load for 3.6 minutes, through crashes of primaries and backups, pauses, cuts, drains, restarts of the archive, a crash with the control plane down, and a pause of the archive for 36 s. Only that last left a gap.
+Then 100 random times were restored as copies. Each had the count of answers that the clients' record allows for that time, and the right values for some 10,000 keys. In 94 the hash of the last answer was the record's too: in the others the copy had gone on with requests that it had already read. Another 19 times fell in the gap, and were refused.
+
+**Cost,** for one service of 1 GB at the reference load, in turns of 25 s:
+
+| | Without | With | Without | With |
+|---|---|---|---|---|
+| Replicas and other daemons, cores | 0.89 | 0.95 | 0.86 | 0.85 |
+| The archive, cores | | 0.008 | | 0.009 |
+| Sent, and stored, MB/s | | 0.44, 0.40 | | 0.44, 0.40 |
+| p99, ms | 8.5 | 9.1 | 7.9 | 8.7 |
+| Longest wait, ms | 24 | 41 | 16 | 43 |
+
+The first point took 10 s, and a check 2 s. An idle point has 3 kB.
+A full machine and a rewind of 2 GB have not been measured. The cause of the longer waits was not found. One guess is that a backup copies each granule's table if it applies a batch while the point's view is alive.
