@@ -51,12 +51,18 @@ Avoidable, and left: a gateway that has no lease and takes over 50 ms longer tha
 In seed 6700823 a backup had stood still with a gateway's messages, and passed them on amid prompt ones. In 6501266 the gateway itself had, and they came both directly and through backups. One such burst set the lag to 1.3 s, which delayed all input while probes were out.
 Two earlier fixes had each excused one kind of burst. Now a delay is remembered only if it recurs, and otherwise lasts until a later message has come. Test: `probes::messages_that_a_relay_*`, in `ingress`.
 
+## Behind a long queue
+
+This is open, and older than these changes. Behind a new queue of 0.9 s a request and its probe's answer take 1.8 s, and leases add up to 0.7 s. In ten onsets each, on a crowded machine, the longest wait was 3.39 s before and 3.00 s after.
+A capture showed one cause. Gateways' confirmations are late too, so the primary sends old probes again. Linux answers one in 0.5 s, so an old copy uses that answer up, and the real probe is answered only at its repeat, 0.6 s later.
+To try: a gateway drops a probe whose serial it has let out, or TCP repeats a probe sooner.
+
 ## The simulator
 
 - **Every mix** now has a client with last requests during a fault of a node. `old-bytes` checks them with gateways up to 60 ms away, and beside frozen ones, where a loss needs another gateway's request as its excuse.
 - **"A keep-alive acknowledged something new"** was a false alarm in both seeds, by their numbers. In 7000421 the keep-alive acknowledged 373148740, as its connection had, and a later connection from that port stood at 244694089. The check now keeps a number for each connection, and a keep-alive must be near one and not beyond it.
 - **`lives` gave a removal 5 s for each primary,** of which the grace and the farewell take 4.3 s. A pause at the very end then passed that before any promotion, in seed 39. The time for which the first primary is struck no longer counts, up to 3 s.
-- **Pinned seeds have gone.** Each plays another run after any change of timing, so they showed nothing. `leader_beyond` has a script instead, and the order's bugs have unit tests.
+- **Pinned seeds have gone.** Each plays another run after any change of timing, so they showed nothing. `leader_beyond` has a script instead, which needs a wiped disk that is cut off before it hears of its seat, and the order's bugs have unit tests.
   Crossed rallies, multiplying messages, a successor that starts after its replacement, a recovery from before the first epoch and the split votes are now met only by fresh seeds.
 - **A script took a copy to last over 2 ms,** which is random. It now accepts one that has arrived whole.
 - **Steps that breed steps** showed in 2 of 400 seeds, so that test could fail by chance. It now plays only the episode that shows them.
@@ -71,4 +77,9 @@ The simulator's figures are by the stricter check, with all earlier rows' change
 | The wait by the recent lag | 5 of 2,000 |
 | Merging by date, and sorting again when a late gateway answers | 0 of those 2,000, and 6 of 3,000 fresh ones |
 
-The first row's four changes were not measured apart. Each has a unit test in `ingress`. The cost in CPU of the gateways' closer looks was not measured.
+| Real daemons, lost | Before | After |
+|---|---|---|
+| A frozen gateway and a crash (`old_bytes::requests_before_a_reset_outlast_a_frozen_*`) | 23 of 24 | 0 in 21 runs |
+| Two crashes and two handovers, with 60 ms added from one of two gateways. One run | 105 of 2,400 | 0 |
+
+The simulator's first row's four changes were not measured apart. Each has a unit test in `ingress`. The cost in CPU of the gateways' closer looks was not measured.

@@ -3,7 +3,7 @@
 use wire::Durability;
 use wire::witness::TERMS_SKIPPED;
 
-use super::{SECOND, STEP, with_one_left_behind};
+use super::{SECOND, STEP, parted, prepared_worlds};
 use crate::faults::{Damage, Fault};
 use crate::world::World;
 use crate::{Options, Replicas};
@@ -15,23 +15,32 @@ fn reboot(world: &mut World, index: usize) {
 
 /// That disk doesn't count, and an operator may have seen what only it has. So no other log may lead.
 #[test]
-fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
-    with_one_left_behind(|world, all @ [primary, backup, old]| {
-        world.boot_and_wait(&[old]);
-        world.strike([
-            Fault::RollBack(old),
-            Fault::SlowDisk(primary, 60 * SECOND),
-            Fault::SlowDisk(backup, 60 * SECOND),
-        ]);
-        world.setup.reported_share = 1.0;
-        world.run_for(SECOND / 10).unwrap();
-        world.repair(Damage::Down(old));
-        world.run_for(SECOND / 2).unwrap();
-        world.strike(all.map(Fault::PowerCut));
-        [primary, backup].into_iter().for_each(|index| world.repair(Damage::SlowDisk(index)));
-        world.boot_and_wait(&all);
+fn a_power_cut_does_not_hold_a_service_whose_one_new_disk_has_caught_up_beyond_the_others() {
+    let last = |world: &World, index: usize| Some(world.machines[index].process.as_ref()?.replica.last());
+    let mut ahead = 0;
+    for mut world in prepared_worlds(|world| world.setup.reported_share = 1.0, Fault::PowerCut(2)) {
+        world.boot_and_wait(&[2]);
+        world.strike([Fault::Wipe(2)]);
+        let mut damages = world.strike([0, 1].map(|index| Fault::SlowDisk(index, 60 * SECOND)));
+        world.run_for(SECOND / 5).unwrap();
+        world.repair(Damage::Down(2));
+        let (began, unsaved) = (world.now, last(&world, 0));
+        while last(&world, 2) < unsaved && world.now < began + SECOND {
+            world.run_for(STEP / 50).unwrap();
+        }
+        // It is not to hear that it has a seat again.
+        damages.extend(world.strike([Fault::Cut(parted(2))]));
+        world.run_for(30 * STEP).unwrap();
+        damages.extend(world.strike([0, 1, 2].map(Fault::PowerCut)));
+        damages.into_iter().for_each(|it| world.repair(it));
+        while (0..3).any(|index| last(&world, index).is_none()) {
+            world.run_for(STEP).unwrap();
+        }
+        ahead += usize::from(last(&world, 2) > last(&world, 0).max(last(&world, 1)));
+        world.run_for(5 * SECOND).unwrap();
         assert!(world.primary().is_some());
-    });
+    }
+    assert!(ahead > 0, "that disk was never ahead");
 }
 
 /// A bare majority is left, and a backup reboots. As the rally begins, so does one whose pledge it needs.
