@@ -33,6 +33,7 @@ So X can be saved only if we can know that it came later than that, or if Y wait
 
 - **A is frozen or cut off.** Linux dates no packet in a TUN device or a ring, so a frozen gateway knows only that X came during the freeze. One run with X early and one with X late bring the same packets. Y can't wait for A beyond a bound, since A may be dead.
   If Y is a last request too, or lay in a second frozen gateway, either may be the older, and one of them is lost.
+  A gateway is cut off too if it sends through a backup, and that fails. Seed 8202674 showed it, for a gateway that had restarted 1.4 s before and had yet to find the direct way. The check excuses such a request. To find that way sooner was not tried.
 - **A is over 80 ms away, and the primary fails.** X is on its way for that long, so an input that is 0.1 s newer, less the dates' 15 ms, can be committed first. Only a delay of all input by A's path would prevent that, at every request.
   A first copy would have gone in behind Y, as on Linux. A repeat is ours, so the promise forbids it.
 - **A primary or gateway of 0.3** saves no horizon, or tells no place.
@@ -76,6 +77,7 @@ The simulator's figures are by the stricter check, with all earlier rows' change
 | Places, both bounds, half a round trip and the watermark | 5 of 500 |
 | The wait by the recent lag | 5 of 2,000 |
 | Merging by date, and sorting again when a late gateway answers | 0 of those 2,000, and 6 of 3,000 fresh ones |
+| Room for a backlog behind another's last request | 1 of 3,000 fresh ones, in a frozen backup that relayed it |
 
 | Real daemons, lost | Before | After |
 |---|---|---|

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use gateway::{Backlog, Gateway, Service, Update};
 use rand::Rng;
 use records::{Record, RecordState, Table};
+use replica::Role;
 use state::{Journey, Moment};
 use wire::packet::{Headers, TcpSeqNumber};
-use wire::traffic::{Outbound, OutboundBody};
+use wire::traffic::{Attempt, Inbound, InboundBody, Outbound, OutboundBody};
 use wire::witness::Position;
 use wire::{GatewayId, ServiceId};
 
@@ -305,13 +306,27 @@ impl World {
         }
         while let Some((to, message)) = gateway.poll_tunnel() {
             let SocketAddr::V4(to) = to else { unreachable!("machines have IPv4 addresses") };
-            let mut bytes = Vec::new();
+            let (to, mut bytes) = (usize::from(to.ip().octets()[3]), Vec::new());
+            self.note_relayed(to, &message);
             message.encode(&mut bytes);
-            self.transmit(message.service, MACHINES + index, to.ip().octets()[3].into(), bytes);
+            self.transmit(message.service, MACHINES + index, to, bytes);
         }
         let (deadline, wake_at) = (gateway.deadline().map(|at| clock.when(at)), self.edges[index].wake_at);
         self.edges[index].wake_at = self.wake_earlier(wake_at, deadline, Event::WakeGateway(index));
         self.edges[index].gateway = Some(gateway);
+    }
+
+    fn note_relayed(&mut self, to: usize, message: &Inbound) {
+        let packets = match &message.body {
+            _ if message.source.attempt != Attempt::First => return,
+            InboundBody::Packet(packet) => vec![&packet[..]],
+            InboundBody::Packets(packets) => packets.packets().collect(),
+            _ => return,
+        };
+        let mut requests = packets.into_iter().flat_map(packets::requests_in).peekable();
+        if requests.peek().is_some() && self.machines[to].status().is_some_and(|it| it.role == Role::Backup) {
+            requests.for_each(|it| self.requests.note_relayed(it));
+        }
     }
 
     fn let_out(&mut self, index: usize, packet: Bytes) {

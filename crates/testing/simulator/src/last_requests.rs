@@ -11,6 +11,7 @@ use state::{Journey, Moment};
 use crate::Failure;
 use crate::clients::Manner;
 use crate::edge::GATEWAYS;
+use crate::old_bytes::BACKUPS_PAUSED;
 use crate::requests::{APART, RequestId};
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::World;
@@ -77,7 +78,9 @@ impl World {
                 freeze.end + ROUGHNESS + self.network.distances[gateway] > earliest + Journey::STALE_AFTER
                     || carried_out.iter().any(|it| self.requests.copies(*it).any(may_be_newer))
             });
-            if !is_too_far && !is_excused && !self.requests.was_passed_by_reset(request) {
+            // A gateway whose way leads through a backup is cut off while that stands still.
+            let was_cut_off = cause == BACKUPS_PAUSED && self.requests.was_relayed(request);
+            if !is_too_far && !is_excused && !was_cut_off && !self.requests.was_passed_by_reset(request) {
                 return Err(self.failure(&format!("last request {} was lost after {cause}", request.0)));
             }
         }

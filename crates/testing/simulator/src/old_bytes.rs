@@ -32,6 +32,7 @@ const SETTLED_WITHIN: Duration = Duration::from_millis(800);
 const CROWD: Range<usize> = 6..MOST_CLIENTS;
 const BUSY: &str = "primary busy";
 const PAUSED: &str = "primary paused";
+pub const BACKUPS_PAUSED: &str = "backups paused";
 const FROZEN: &str = "gateway frozen";
 const BOTH_FROZEN: &str = "both gateways frozen";
 const ISOLATED: &str = "primary isolated";
@@ -158,7 +159,7 @@ impl World {
             ("primary killed", vec![Fault::KillProcess(primary)]),
             (ISOLATED, vec![isolation(primary, true, true)]),
             ("primary drained", vec![Fault::Drain(primary)]),
-            ("backups paused", backups.map(|it| Fault::Pause(*it)).collect()),
+            (BACKUPS_PAUSED, backups.map(|it| Fault::Pause(*it)).collect()),
         ];
         let choices = if self.options.tries_crowds { &choices[..1] } else { &choices };
         let ((name, faults), (delay, length)) =

@@ -25,6 +25,8 @@ struct Request {
     /// Where its first copy came from, and whether a reset from there has taken a shorter path and arrived first.
     source: Option<SocketAddrV4>,
     is_passed_by_reset: bool,
+    /// Whether that copy was given to a backup to pass on.
+    is_relayed: bool,
 }
 
 /// Messages from gateways that the network has delayed by more than a usual hop.
@@ -42,8 +44,16 @@ pub struct Requests {
 
 impl Requests {
     pub fn add(&mut self, now: Moment) -> RequestId {
-        let (first_copy, last_copies, aborted, source, is_passed_by_reset) = Default::default();
-        self.all.push(Request { sent: now, first_copy, last_copies, aborted, source, is_passed_by_reset });
+        let (first_copy, last_copies, aborted, source, is_passed_by_reset, is_relayed) = Default::default();
+        self.all.push(Request {
+            sent: now,
+            first_copy,
+            last_copies,
+            aborted,
+            source,
+            is_passed_by_reset,
+            is_relayed,
+        });
         RequestId(self.all.len() as u32 - 1)
     }
 
@@ -64,6 +74,14 @@ impl Requests {
             request.is_passed_by_reset |=
                 request.first_copy.is_some_and(|(came, its)| now + way < came + its);
         }
+    }
+
+    pub fn note_relayed(&mut self, RequestId(id): RequestId) {
+        self.all[id as usize].is_relayed = true;
+    }
+
+    pub fn was_relayed(&self, RequestId(id): RequestId) -> bool {
+        self.all[id as usize].is_relayed
     }
 
     pub fn was_passed_by_reset(&self, RequestId(id): RequestId) -> bool {
