@@ -14,6 +14,7 @@ pub mod frames;
 mod logging;
 pub mod marker;
 pub mod points;
+pub mod run_queue;
 pub mod second_chance;
 mod shared_memory;
 pub mod shared_times;

@@ -4,10 +4,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use hosting::run_queue::RunQueue;
 use primary::Contention;
 use rustix::process::Pid;
-
-use crate::sharing::RunQueue;
 
 /// So many of the program's host threads stand for all.
 const CARRIERS: usize = 4;

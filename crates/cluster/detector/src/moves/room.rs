@@ -44,7 +44,7 @@ impl Gauge {
         self.0.iter().rev().take(count)
     }
 
-    /// An idle core of a machine that stands still is of no use either.
+    /// What is withheld comes in pieces, behind which requests queue. So such a machine's idle cores are worth less.
     fn spare(&self, count: usize, idle: fn(&Reading) -> f32) -> f32 {
         self.last(count).map(|it| idle(it) * (1.0 - it.withheld)).sum::<f32>() / self.last(count).len() as f32
     }

@@ -108,6 +108,10 @@ impl Ticks {
         Self::parse(now, cores).zip(Self::parse(before, cores)).map(since).unwrap_or_default()
     }
 
+    pub fn stolen_share(self) -> f32 {
+        self.shares().stolen as f32
+    }
+
     pub fn idle_time(self) -> Duration {
         TICK.mul_f64(self.idle as f64)
     }

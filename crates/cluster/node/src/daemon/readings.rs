@@ -12,6 +12,7 @@ use std::{io, thread};
 
 use detector::Reading;
 use detector::settings::moves::{READING, READINGS};
+use hosting::run_queue::RunQueue;
 use hosting::shared_times::SharedTimes;
 use hosting::topology::{list_of, set_of};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -68,6 +69,8 @@ fn machines_cores() -> CpuSet {
 
 fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
     let (mut began, mut before) = (Instant::now(), Ticks::table());
+    let mut run_queue = RunQueue::of_this_thread();
+    run_queue.take_waited();
     for turn in (0usize..).take_while(|_| are_wanted.load(Ordering::Relaxed)) {
         let cores = machines_cores();
         let listed = list_of(&cores);
@@ -82,9 +85,10 @@ fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
             withheld += stop_within(woke - asleep);
         }
         let (span, table) = (woke - began, Ticks::table());
-        let idle = Ticks::between(&before, &table, &cores).idle_time().div_duration_f32(span);
-        let withheld = withheld.div_duration_f32(span);
-        give(Reading { idle, usually_idle: usual.idle_cores(), withheld });
+        let ticks = Ticks::between(&before, &table, &cores);
+        let (idle, withheld) = (ticks.idle_time().div_duration_f32(span), withheld.div_duration_f32(span));
+        let taken = run_queue.take_waited().div_duration_f32(span) + ticks.stolen_share();
+        give(usable(Reading { idle, usually_idle: usual.idle_cores(), withheld }, taken, listed.len()));
         (began, before) = (woke, table);
     }
 }
@@ -92,4 +96,24 @@ fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
 /// A stop that ends a nap late has on average begun in the middle of it.
 fn stop_within(nap: Duration) -> Duration {
     if nap > NAP + ON_TIME { nap - NAP / 2 } else { Duration::ZERO }
+}
+
+/// `taken` is the share of the time that other threads or the host have had. In the rest of what was withheld the machine
+/// was frozen, which the host counts as idle time.
+fn usable(counted: Reading, taken: f32, cores: usize) -> Reading {
+    let frozen = (counted.withheld - taken).max(0.0) * cores as f32;
+    let [idle, usually_idle] = [counted.idle, counted.usually_idle].map(|it| (it - frozen).max(0.0));
+    Reading { idle, usually_idle, ..counted }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_machine_has_no_idle_cores_for_being_frozen_and_a_robbed_one_keeps_those_that_it_has() {
+        let counted = Reading { idle: 1.0, usually_idle: 1.25, withheld: 0.5 };
+        let readings = [0.0, 0.5].map(|taken| usable(counted, taken, 2));
+        assert_eq!(readings.map(|it| (it.idle, it.usually_idle)), [(0.0, 0.25), (1.0, 1.25)]);
+    }
 }

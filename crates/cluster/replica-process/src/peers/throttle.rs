@@ -12,9 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use budget::settings::copies::{FREE_BYTES, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK};
+use hosting::run_queue::RunQueue;
 use hosting::shared_times::SharedInstant;
-
-use crate::sharing::RunQueue;
 
 /// What a replica's copies in one direction may use.
 pub(super) struct Allowance {

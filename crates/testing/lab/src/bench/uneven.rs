@@ -118,7 +118,9 @@ fn measure(arguments: &Arguments, test: Test, share: Option<u8>) -> Result<Outco
     rig.await_protection()?;
     let (seed, threads) = (rand::random(), Some(rig.client_cores.0.len()));
     let plan = Plan { rate, impatience, seed, threads, patience: PATIENCE, ..Plan::default() };
-    let load = rig.as_client(|| Load::start(&targets, &Plan { bursty: true, keep_waits: true, ..plan }))?;
+    let load = rig.as_client(|| {
+        Load::start(&targets, &Plan { bursty: true, keep_waits: true, warm_up: CALM / 2, ..plan })
+    })?;
     thread::sleep(CALM);
     if test == Test::Writers {
         let line = Program::Dispatch.command_line(1 << 20, rig.scratch())?.and(WRITING.map(String::from));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 
-pub(crate) struct RunQueue {
+pub struct RunQueue {
     statistics: Option<File>,
     /// As last read there.
     waited: Duration,
