@@ -23,6 +23,7 @@
   | None for a partial shortage | 4.4, 4.2, 2.7 | 2.3, 2.0, 1.2 | 11, 0, 7 |
 
 - **Open.** Backups still depose primaries for a machine that is nearly as full: 25 failovers in the run with no loops, where no wait passed 0.4 s. With the loops, some stalls of 4 to 6 s began with one. The two runs with waits of over 8 s had 32 and 43 failovers, but another with 32 kept 2.5 s.
+  The trials behind those have since [been replaced](moving-by-waits.md). These runs were not repeated.
 - **Test.** It keeps its load and its bound, and excuses nothing.
 - **Unexplained.** With that fix, `drains::every_node_of_a_full_cluster_*::full_size` failed once after 22 s, on a machine whose load average was probably over 100. Its message was not kept. The next run passed, with a longest wait of 289 ms.
 

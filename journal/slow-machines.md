@@ -1,5 +1,7 @@
 # Leaving a machine that is slow
 
+The trials of cores have since [been replaced](moving-by-waits.md).
+
 - **Problem.** A primary that shared one core with 8 or 40 busy loops was never replaced, and clients waited 6 to 22 s. Frozen host processes cost 11 s, and the loss of large packets up to 5 s.
 - **Choice.** One comparison, made by each backup: do the primary's clients wait because of its machine, and would another backup's do better? Cores are compared by trying them.
 - **Result.** One run each, on cores that other work kept full:
