@@ -7,7 +7,7 @@ build:
 	cargo build --release --locked --workspace
 	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_STOP_AT -e UNDERSTUDY_MEMORY_PLANS -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy target/release/understudy-replica || { echo "test hooks are in the release build"; exit 1; }
 
-.PHONY: quick profile
+.PHONY: quick profile profile-check
 
 # An optimized build with no test hooks, in target/quick.
 quick:
@@ -21,6 +21,11 @@ profile: packages
 		cargo build --release --locked --workspace --target-dir target/counting
 	scripts/as-root scripts/profile target/counting/release target/counting/release.profdata
 	cp target/counting/release.profdata scripts
+
+# Fails if the hot functions have changed since the profile was made.
+profile-check: packages build
+	@scripts/install-packages scripts/packages-to-profile.txt
+	scripts/as-root scripts/profile-check target/release
 
 deb: build
 	scripts/package target/release/understudy target
@@ -92,7 +97,7 @@ FOR_EACH = set -e; for program in $(PROGRAMS); do
 bench: bench-machine bench-alone bench-stock bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 
 # To measure another version with these three: AGAINST=--understudy=FILE
-bench-machine: packages build
+bench-machine: profile-check
 	set -e; for program in threaded redis; do \
 	machine="$(UNDERSTUDY) bench machine $(AGAINST) --program $$program --runs $(RUNS)"; \
 	$$machine --rate 500,1000,2000,4000 --test steady,kill,drain --plot target/machine-$$program.svg; \
