@@ -209,8 +209,13 @@ fn a_service_whose_program_could_never_start_is_mended_by_an_update() {
     let like = cluster.fleet().services.into_values().next().unwrap();
     let mut spec = cluster.as_operator(async |it| it.spec(&like.spec).await);
     spec.program.command = vec!["/no/such/program".into()];
-    admit(&cluster, &spec, "app", false);
-    cluster.await_state("app", State::Exited);
+    let app = admit(&cluster, &spec, "app", false);
+    // A slow start is discarded if its command has ended.
+    thread::scope(|scope| {
+        let (_its_command, end) = tokio::sync::oneshot::channel::<()>();
+        scope.spawn(|| cluster.as_operator(async |it| Ok(it.attend(app.history.command, end).await)));
+        cluster.await_state("app", State::Exited);
+    });
 
     cluster.refused("start app", "/no/such/program");
     cluster.refused("update app --allow-restart -- /nor/this", "/nor/this");
