@@ -112,8 +112,13 @@ fn a_gateway_without_etcd_brings_back_no_removed_route_over_a_new_service() {
     cluster.ok("run new --address 10.200.0.9 -- sleep 600");
     cluster.ok(&format!("dev fault resume {names}"));
     client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
-    client.write_all(b"PING\r\n").unwrap();
-    assert!(uninterrupted(|| client.read(&mut [0])).is_err(), "the removed service has answered");
+    match client.write_all(b"PING\r\n") {
+        // The gateway's keep-alive can have the new service reset it first.
+        Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset),
+        Ok(()) => {
+            assert!(uninterrupted(|| client.read(&mut [0])).is_err(), "the removed service has answered")
+        }
+    }
     cluster.lab.heal_all().unwrap();
     await_value(|| is_routed("new"), |routed| *routed);
 }
