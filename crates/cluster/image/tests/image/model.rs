@@ -184,6 +184,18 @@ impl Primary {
         }
     }
 
+    /// Turns bits over in more lines than a page remembers, but in so few that they often turn back.
+    pub fn flip(&mut self) {
+        for (object, pages) in self.model.objects.clone() {
+            for page in Vec::from_iter((0..3).filter_map(|_| pages.keys().take(3).choose(&mut self.random))) {
+                let at = self.random.random_range(0..8) * 500;
+                let byte = self.model.page(object, *page)[at] ^ 1;
+                self.model.write(object, page + at as u64, &[byte]);
+                self.image.ship(object, *page, &self.model.page(object, *page)).unwrap();
+            }
+        }
+    }
+
     fn randomize(&mut self, object: ObjectId, offset: u64) {
         let mut page = [0; PAGE as usize];
         self.random.fill_bytes(&mut page);

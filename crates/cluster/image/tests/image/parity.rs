@@ -174,3 +174,49 @@ fn a_small_batch_takes_one_block_more_than_its_own() {
         assert_eq!(blocks.load(Ordering::Relaxed), size + 1);
     }
 }
+
+/// Each life ends in a write of which only some sectors land, and a block of the batch before that may be damaged too.
+#[test]
+fn no_synced_batch_is_lost_through_many_torn_writes() {
+    const SECTOR: usize = 512;
+    for seed in crate::seeds(4) {
+        let (machine, random) = (Machine::new(), &mut StdRng::seed_from_u64(seed));
+        let (mut entries, mut torn) = (Vec::new(), None);
+        for life in 0..20 {
+            let (mut running, recovered) = machine.start();
+            entries.extend(torn.take_if(|_| recovered.entries.len() > entries.len()));
+            assert!(recovered.entries == entries, "seed {seed}, life {life}");
+
+            let (mut files, synced) = (vec![read(&machine)], random.random_range(0..4));
+            for _ in 0..=synced {
+                let (index, term) = (entries.len() as u64 + 1, random.random_range(1..3));
+                let blocks = *[1, 1, 2, 2, 3, 4, 9].choose(random).unwrap();
+                // An entry may be written again, but no other has its bytes.
+                entries.push(Entry {
+                    index,
+                    term,
+                    ..noise(index * 100 + term * 10 + blocks, blocks as usize)
+                });
+                save(&mut running, &entries[entries.len() - 1]);
+                files.push(read(&machine));
+            }
+            drop(running);
+            torn = entries.pop();
+
+            let share = *[0.02, 0.15, 0.4].choose(random).unwrap();
+            for place in changed_blocks(&files[synced], &files[synced + 1]) {
+                let sectors =
+                    (place.1..).step_by(SECTOR).zip(block_of(&files[synced], &place).chunks(SECTOR));
+                sectors
+                    .filter(|_| random.random_bool(share))
+                    .for_each(|(at, old)| put(&(place.0.clone(), at), old));
+            }
+            if synced > 0 && random.random() {
+                put(
+                    changed_blocks(&files[synced - 1], &files[synced]).choose(random).unwrap(),
+                    &[0x5a; BLOCK],
+                );
+            }
+        }
+    }
+}

@@ -119,6 +119,18 @@ fn every_image_is_always_some_state_of_the_primary() {
     }
 }
 
+#[test]
+fn so_it_is_while_a_few_lines_keep_changing_and_changing_back() {
+    for seed in crate::seeds(20) {
+        println!("seed {seed}");
+        let mut group = Group::new(seed);
+        for _ in 0..300 {
+            group.primary.flip();
+            group.step();
+        }
+    }
+}
+
 /// A primary with enough pages for many chunks: in memory, shared with a clone, and in a file.
 fn large_primary(seed: u64) -> Primary {
     let mut primary = Primary::new(seed);
