@@ -278,6 +278,27 @@ fn slowness_that_follows_a_service_everywhere_moves_it_ever_more_seldom() {
     assert!((5..=11).contains(&fleet.moves.len()), "{:?}", fleet.moves);
 }
 
+/// As control does, if the only machine with room is in maintenance.
+#[test]
+fn a_primary_that_is_sent_back_to_slow_machines_leaves_them_ever_more_seldom() {
+    let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.4)]);
+    fleet.machines[..2].iter_mut().for_each(|it| it.withheld = 0.8);
+    for second in 0..300 {
+        fleet.run(1);
+        if fleet.led_by(2) == 1 {
+            fleet.services[0].primary = second % 2;
+        }
+    }
+    assert!((5..=11).contains(&fleet.moves.len()), "{:?}", fleet.moves);
+
+    // That is forgotten.
+    (fleet.services[0].primary, fleet.services[0].backlog) = (2, 0.0);
+    fleet.run(150);
+    fleet.services[0].primary = 0;
+    fleet.run(1);
+    assert_eq!(fleet.led_by(2), 1);
+}
+
 #[test]
 fn a_primary_that_fails_to_hand_over_is_deposed() {
     let mut fleet = Fleet::of(3, 1.0, [Service { hands_over: false, ..Service::new([0, 1, 2], 0.4) }]);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{
-    Activity, Cause, Detector, Health, Heartbeat, Incarnation, Reading, Sample, ThreadState, Verdict,
-    Waiting, Watchdog,
+    Activity, Cause, Detector, Health, Heartbeat, Incarnation, Reading, Sample, Shortage, ThreadState,
+    Verdict, Waiting, Watchdog,
 };
 use model::{NodeId, ServiceId};
 use state::Moment;
@@ -24,7 +24,7 @@ struct Nodes {
     on_the_way: Vec<(Moment, usize, usize, Option<Heartbeat>)>,
     pressed: Option<usize>,
     loses_large_packets: fn(usize, usize) -> bool,
-    /// The share of each one's time that is.
+    /// The share of each one's time that is taken from it.
     withheld: [f32; 3],
     /// Those whose heartbeats are cut down to what release 0.3 sends and reads.
     old: [bool; 3],
@@ -318,6 +318,25 @@ fn beside_the_last_release_a_starved_primary_is_suspected_only_if_other_machines
             assert_eq!(nodes.suspicions_within(400), []);
             assert_eq!(nodes.suspicions_within(700).len(), observers, "{old:?} {withheld:?}");
             assert_eq!(nodes.suspicions_within(20_000), []);
+        }
+    }
+}
+
+#[test]
+fn with_no_word_of_clients_a_primary_is_suspected_only_if_it_gets_no_core_and_others_have_some() {
+    let cases = [
+        (Shortage::Total, [0.0; 3], 2),
+        (Shortage::Total, [0.975, 0.0, 0.0], 2),
+        (Shortage::Total, [0.975; 3], 0),
+        (Shortage::None, [0.9, 0.0, 0.0], 0),
+    ];
+    for old in [[false; 3], [true, false, false], [false, true, true], [true, true, false]] {
+        for (shortage, withheld, observers) in cases {
+            let mut nodes = Nodes { withheld, old, ..Nodes::new([1.0; 3]) };
+            nodes.primary.shortage = shortage;
+            assert_eq!(nodes.suspicions_within(300), []);
+            let within = if observers == 0 { 20_000 } else { 700 };
+            assert_eq!(nodes.suspicions_within(within).len(), observers, "{old:?} {shortage:?} {withheld:?}");
         }
     }
 }

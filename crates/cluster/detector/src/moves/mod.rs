@@ -70,12 +70,11 @@ struct Departure {
     is_welcome: bool,
 }
 
-/// A primary on another node that has a backup here, and whose clients have lately waited.
-struct Followed {
-    node: NodeId,
-    heard: Moment,
-    /// As of its last word of leaving.
+/// A service's last word of leaving a machine. It holds for any next primary, since control may send it back.
+#[derive(Clone, Copy, Default)]
+struct Unrest {
     flights: u8,
+    rests_until: Moment,
 }
 
 /// A primary that has been welcomed.
@@ -89,7 +88,9 @@ struct Arrival {
 pub(crate) struct Moves {
     now: Moment,
     led: BTreeMap<ServiceId, Led>,
-    followed: BTreeMap<ServiceId, Followed>,
+    /// The primaries on other nodes whose clients have lately waited, and when that was last heard.
+    followed: BTreeMap<ServiceId, Moment>,
+    unrest: BTreeMap<ServiceId, Unrest>,
     arrivals: Vec<Arrival>,
     gauge: Gauge,
     gauges_until: Moment,
@@ -105,21 +106,30 @@ fn rest_after(flights: u8) -> Duration {
     flights.checked_sub(1).map_or(Duration::ZERO, |more| FIRST_REST * (1 << more.min(MOST_DOUBLINGS)))
 }
 
+impl Unrest {
+    fn after(flights: u8, now: Moment) -> Self {
+        Self { flights, rests_until: now + rest_after(flights) }
+    }
+}
+
 impl Moves {
     pub fn note_role(&mut self, service: ServiceId, is_primary: bool) {
         if is_primary && !self.led.contains_key(&service) {
-            let flights = self.followed.remove(&service).map_or(0, |it| it.flights);
-            let rests_until = self.now + rest_after(flights);
+            self.followed.remove(&service);
+            let Unrest { flights, rests_until } = self.unrest.remove(&service).unwrap_or_default();
             self.led.insert(service, Led { since: self.now, flights, rests_until, ..Led::default() });
         } else if !is_primary {
             self.note_successor(service);
-            self.led.remove(&service);
+            if let Some(Led { flights, rests_until, .. }) = self.led.remove(&service) {
+                self.unrest.entry(service).or_insert(Unrest { flights, rests_until });
+            }
         }
     }
 
     /// Another replica leads, or is about to. On a starved machine, its node's word of that comes first.
     pub fn note_successor(&mut self, service: ServiceId) {
         if let Some(led) = self.led.get_mut(&service).filter(|it| it.has_welcome().is_some()) {
+            self.unrest.extend(led.departure.map(|it| (service, Unrest::after(it.flights, self.now))));
             (led.departure, led.rests_until) = (None, self.now + GIVEN_UP_AFTER);
             (self.last_departure, self.slow_at) = (self.now, Some(self.now));
         }
@@ -207,7 +217,8 @@ impl Moves {
                 self.handovers.push((service, node));
             }
         } else if let Note::Leaves { is_for_receiver, needs, uses, flights } = note {
-            self.followed.insert(service, Followed { node, heard: now, flights });
+            self.followed.insert(service, now);
+            self.unrest.insert(service, Unrest::after(flights, now));
             let is_known = self.note_for((service, node)).is_some();
             if is_for_receiver && !is_known {
                 self.arrivals.retain(|it| it.from.0 != service);
@@ -216,8 +227,7 @@ impl Moves {
                 }
             }
         } else if note != Note::Welcomes {
-            let flights = self.followed.get(&service).filter(|it| it.node == node).map_or(0, |it| it.flights);
-            self.followed.insert(service, Followed { node, heard: now, flights });
+            self.followed.insert(service, now);
         }
     }
 
@@ -243,7 +253,8 @@ impl Moves {
 
     pub fn review(&mut self) {
         let now = self.now;
-        self.followed.retain(|_, it| now < it.heard + LINGER);
+        self.followed.retain(|_, heard| now < *heard + LINGER);
+        self.unrest.retain(|_, it| now < it.rests_until + STAYED);
         self.arrivals.retain(|it| now < it.at + 3 * USUAL_OVER);
         self.rooms.retain(|_, (heard, _)| now < *heard + FRESH_FOR);
         self.led.values_mut().for_each(|led| led.give_up_if_in_vain(now));
@@ -278,7 +289,7 @@ impl Moves {
             let is_shut_out = led.starved_since.is_some_and(|since| *told >= since + SHUT_OUT.1);
             let rooms = waiting.heirs.iter().filter_map(|node| Some((*node, self.rooms.get(node)?.1)));
             let (heir, needs) = Case { waiting, here, has_settled, is_shut_out }.best_of(rooms)?;
-            let has_stayed = now >= led.since + rest_after(led.flights) + STAYED;
+            let has_stayed = now >= led.rests_until + STAYED;
             let flights = if has_stayed { 1 } else { led.flights.saturating_add(1) };
             let uses = waiting.used.max(waiting.used_by_all.unwrap_or(0.0));
             let departure = Departure { heir, needs, uses, flights, since: now, is_welcome: false };
