@@ -123,8 +123,7 @@ impl Requests {
         }
 
         // A gateway that keeps up dates a packet by its last look, which says nothing.
-        let was_kept =
-            journey.is_repeat || !journey.doubt.is_zero() || journey.waited >= Journey::PROMPT_WITHIN;
+        let was_kept = journey.is_repeat || journey.waited >= Journey::PROMPT_WITHIN;
         let since_gateway = journey.elapsed.saturating_sub(journey.waited);
         let gathering = since_gateway.min(now - gathering_since);
         let early =

@@ -66,6 +66,20 @@ fn the_stages_of_a_request_add_up_to_its_wait() {
 }
 
 #[test]
+fn only_a_gateway_that_has_stood_still_is_blamed_for_the_time_since_its_last_look() {
+    for (since_look, blamed) in [(Journey::LOOK_EVERY, ms(0)), (ms(400), ms(400))] {
+        let mut rig = Rig::default();
+        let fresh =
+            Journey { waited: since_look, doubt: since_look, elapsed: since_look, ..Journey::default() };
+        let number = rig.waits.pick(at(500), &fresh).unwrap();
+        rig.hear(501, number, &[Queued, Read, Written, Answered]);
+        rig.cut(502);
+        rig.commit(503);
+        assert_eq!(rig.end_window(550).causes[Cause::Outage], blamed);
+    }
+}
+
+#[test]
 fn a_wait_is_felt_while_it_lasts_unless_it_may_be_a_long_poll() {
     let mut rig = Rig::default();
     let number = rig.ask(0).unwrap();
