@@ -246,6 +246,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 - [A fault of a node lost last requests that nothing conflicted with](bug-lost-last-requests.md).
 - [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
+- [A starved primary stays while its backups' cores are never idle](bug-starved-primary-stays.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).

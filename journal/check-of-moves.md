@@ -29,5 +29,5 @@ Redis and a threaded server had checked loads of 1,000 to 2,000 requests a secon
 
 - A machine at 90% may be found *late* before its clients wait. That is a failover with no cause in `events`, and the machine doesn't count as slow. Balance gave it a primary after 30 s, which fled within 0.5 s.
 - While other work crowded the cores that they shared, two sound nodes swapped a primary each, once.
-- On cores with no idle time, a primary stayed on a machine at 90%, with waits of 0.7 s.
+- On cores with no idle time, a primary stayed on a machine at 90%, with waits of 0.7 s. [That can be far worse](bug-starved-primary-stays.md).
 - A backup was killed just after it had handed over. `status` then gave "a primary is being elected" as the reason for `degraded`, though there was one.
