@@ -235,6 +235,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [An independent check of quick failovers, backups and rollouts](checks-of-backups-and-rollouts.md). No loss or wrong answer; a restore that held its service for minutes, and a core that held a worker for seconds.
 - [An independent check before the release](checks-before-the-release.md). A hung canary that passed after a failover, a restore beside an old etcd, and the promises on the final code.
 - [An independent check of moving by waits](check-of-moves.md). No loss; a primary that went back and forth beside a node in maintenance, and an outage that `why` made up.
+- [An independent check of the archive](check-archive.md). A clock that jumped deleted a history; what held; and the filter of a small path.
 
 ## Single bugs
 

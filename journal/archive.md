@@ -22,7 +22,7 @@ This was written before the code. Earlier features of this kind were behind most
 | `restore` of a removed service | starts it at its old address | the same, and the usual rules for [an address](../docs/records.md) | as from a backup |
 | `restore --accept-loss` | ends the service, behind the fence of a recovery | the operator's word. A point of the present is taken first | the old service goes on |
 
-Silence does one thing: it raises an alert. Only the expiry of an ended service reads a clock, so a clock that jumps forward can cut that short, and nothing else.
+Silence does one thing: it raises an alert. Only the expiry of an ended service reads a clock, and [two machines must agree on that](check-archive.md).
 
 ## The archive asks, and the replica remembers nothing
 

@@ -72,7 +72,8 @@ pub fn parse_time(text: &str) -> Result<Time, &'static str> {
     let time = (humantime::parse_duration(text).map(ago).ok())
         .or_else(|| chrono::DateTime::parse_from_rfc3339(text).map(Into::into).ok())
         .or_else(|| humantime::parse_rfc3339_weak(text).ok());
-    time.map(Time::from).ok_or("give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
+    let time = time.map(Time::from).filter(|it| *it <= Time::LAST);
+    time.ok_or("give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
 }
 
 pub fn warn_if_partial(survey: &Survey) {
@@ -116,4 +117,15 @@ pub fn progress_bar(label: String, length: u64) -> ProgressBar {
 pub fn cell(items: impl IntoIterator<Item = impl ToString>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     if items.is_empty() { "-".to_owned() } else { items.join(",") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_that_could_not_be_shown_is_refused() {
+        assert_eq!(parse_time("9999-12-31T23:59:59.999Z").unwrap().to_string(), "9999-12-31T23:59:59.999Z");
+        assert!(parse_time("9999-12-31T23:59:59-10:00").is_err());
+    }
 }

@@ -12,8 +12,8 @@ use wire::ServiceName;
 
 use crate::operator::with_cluster;
 
-/// A node that takes longer deletes its replica when it can.
 const MARKED_AT_ONCE: usize = 64;
+/// A node that takes longer deletes its replica when it can.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 /// An empty replica can say that it is empty only once it runs.
 const REPLICAS_START: Duration = Duration::from_secs(5);

@@ -50,7 +50,7 @@ async fn with_history<T: Send + 'static>(
 }
 
 async fn listing(State((_, keepers)): Archive, Path(name): Path<String>) -> Result<Json<Listing>, Failure> {
-    with_history(&keepers, &name, |_, history| Ok(Json(history.timeline().listing()))).await
+    with_history(&keepers, &name, |_, history| Ok(Json(history.listing()))).await
 }
 
 async fn choice(

@@ -62,7 +62,7 @@ impl History {
             unneeded.retain(|it| blobs.as_ref().is_ok_and(|needed| !needed.contains(it)));
             !unneeded.is_empty()
         });
-        unneeded.into_iter().try_for_each(|blob| self.remove(self.path_of_blob(blob)))
+        unneeded.into_iter().try_for_each(|blob| self.remove_blob(blob))
     }
 
     /// Tells `take` what the points need, once for each change, until it returns false.

@@ -1,6 +1,6 @@
 //! One name's folder, and adding to it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::path::PathBuf;
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use control::archiving::Occasion;
+use control::archiving::{Listing, Occasion};
 use control::client::Particulars;
 use control::time::Time;
 use hosting::points::{Cover, Incoming, Last, Needs};
@@ -62,9 +62,9 @@ pub struct History {
     pub files: Arc<SealedFiles>,
     pub folder: PathBuf,
     timeline: Mutex<Timeline>,
-    /// The next point brings these again, which mends the earlier ones too.
-    damaged_blobs: Mutex<BTreeSet<ContentHash>>,
-    /// Whether any has been found since a point last listed its needs.
+    /// With what is wrong. The next point brings these again, which mends the earlier ones too.
+    damaged_blobs: Mutex<BTreeMap<ContentHash, String>>,
+    /// Whether any has been found since a point last listed all its needs, as only one with a digest does.
     wants_needs: AtomicBool,
 }
 
@@ -126,9 +126,19 @@ impl History {
         }
     }
 
+    pub fn listing(&self) -> Listing {
+        let mut listing = self.timeline().listing();
+        listing.damaged.extend(lock(&self.damaged_blobs).values().cloned());
+        listing
+    }
+
+    pub fn wants_needs(&self) -> bool {
+        self.wants_needs.load(Relaxed)
+    }
+
     /// What to ask a replica with.
     pub fn last(&self, tip: &Label) -> Last {
-        Last { position: tip.position, needs: Some(tip.needs).filter(|_| !self.wants_needs.load(Relaxed)) }
+        Last { position: tip.position, needs: Some(tip.needs).filter(|_| !self.wants_needs()) }
     }
 
     /// `fetch` opens a base file that the point needs.
@@ -176,7 +186,7 @@ impl History {
         while let Some(chunk) = point.next_chunk()? {
             file.push(&chunk)?;
         }
-        let has_needs = point.needs.is_some();
+        let has_needs = point.needs.is_some() && digest.is_some();
         for (list, blobs) in point.needs.zip(new_needs.map(|it| it.blobs)).into_iter().chain(claimed) {
             blobs.into_iter().try_for_each(|blob| self.keep_blob(blob, || fetch(blob)))?;
             self.keep_blob(hash(&list), || Ok(&list[..]))?;
@@ -229,7 +239,7 @@ impl History {
 
     fn keep_blob<R: Read>(&self, blob: ContentHash, open: impl FnOnce() -> Result<R>) -> Result<()> {
         let path = self.path_of_blob(blob);
-        if path.try_exists()? && !lock(&self.damaged_blobs).contains(&blob) {
+        if path.try_exists()? && !lock(&self.damaged_blobs).contains_key(&blob) {
             return Ok(());
         }
         let (mut contents, mut file, mut hasher) = (open()?, self.files.create()?, blake3::Hasher::new());
@@ -254,12 +264,17 @@ impl History {
                 take(&piece);
             }
             ensure!(hasher.finalize() == blob.0, "{} is damaged or cut off", path.display());
-            Ok(())
+            anyhow::Ok(())
         };
-        read().inspect_err(|_| {
-            lock(&self.damaged_blobs).insert(blob);
+        read().map(|()| _ = lock(&self.damaged_blobs).remove(&blob)).inspect_err(|error| {
+            lock(&self.damaged_blobs).insert(blob, format!("{error:#}"));
             self.wants_needs.store(true, Relaxed);
         })
+    }
+
+    pub fn remove_blob(&self, blob: ContentHash) -> Result<()> {
+        lock(&self.damaged_blobs).remove(&blob);
+        self.remove(self.path_of_blob(blob))
     }
 
     pub fn read_list<T: DeserializeOwned>(&self, blob: ContentHash) -> Result<T> {

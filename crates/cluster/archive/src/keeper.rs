@@ -165,7 +165,7 @@ impl Keeper {
             let mut upkeep = self.note_ends(&duties);
             if self.check.is_none() && Instant::now() >= next_expiry {
                 next_expiry = Instant::now() + EXPIRE_EVERY;
-                upkeep = upkeep.and(self.history.expire(Time::now()));
+                upkeep = upkeep.and(self.history.expire(self.shared.now().unwrap_or_default()));
                 let is_empty = || self.history.timeline().files.is_empty();
                 if service.is_none() && is_empty() && self.history.remove_if_empty().is_ok_and(|it| it) {
                     return;
@@ -205,7 +205,7 @@ impl Keeper {
         self.next_point = Instant::now() + POINT_EVERY;
         let room = rustix::fs::statvfs(shared.files.path())?;
         ensure!(room.f_bavail * room.f_frsize >= LEAST_ROOM, "its disk is full");
-        let tip = history.tip(service.id)?;
+        let (now, tip) = (shared.now()?, history.tip(service.id)?);
         let _turn = tip.is_none().then(|| shared.runtime.block_on(shared.bases.acquire()));
         // A long wait for that turn may have outdated them.
         let later = shared.duties();
@@ -214,8 +214,7 @@ impl Keeper {
 
         let last = tip.as_ref().map(|it| history.last(it));
         // Whatever has made the replicas unreachable may have cost them their last commits.
-        let follows_gap =
-            tip.as_ref().is_some_and(|it| Time::now().since(it.time).as_millis() > REACH.into());
+        let follows_gap = tip.as_ref().is_some_and(|it| now.since(it.time).as_millis() > REACH.into());
         let is_due = follows_gap || self.check.is_none() && self.is_check_due(service.id, tip.as_ref());
         let request = |at_least: Position| {
             // After `recover --trust-disks`, a later term may have given the same index to another state.
@@ -229,7 +228,9 @@ impl Keeper {
         let opened =
             shared.runtime.block_on(open).inspect_err(|_| self.next_point = Instant::now() + LOOK_EVERY);
         let OpenedPoint { backup, opened, witnessed, contents } = opened?;
-        let (time, opened) = (Time::after(opened.into_std()), opened.into_std());
+        let (ago, opened) = (opened.elapsed(), opened.into_std());
+        // Rounded up, since the point must have nothing later.
+        let time = Time(shared.now()?.0 + 1 - ago.as_millis() as u64);
 
         let receive = || {
             let point = Incoming::begin(contents, last)?;
@@ -273,7 +274,7 @@ impl Keeper {
         let ends = timeline.footing(service).zip(timeline.points().next_back());
         let is_fold_due =
             || tip.zip(ends).is_some_and(|(tip, (base, last))| timeline.is_fold_due(base, last, tip.keep));
-        Instant::now() >= self.next_check || !has_failed && is_fold_due()
+        Instant::now() >= self.next_check || !has_failed && (self.history.wants_needs() || is_fold_due())
     }
 
     /// If one is under way, the first point after that is checked instead.
@@ -312,8 +313,9 @@ impl Keeper {
 
     fn note_ends(&self, duties: &Duties) -> Result<()> {
         let open = lock(&self.progress).open.clone();
+        let Ok(now) = self.shared.now() else { return Ok(()) };
         for &service in duties.ended.iter().filter(|it| open.contains(it)) {
-            self.history.end(service, Time::now())?;
+            self.history.end(service, now)?;
             lock(&self.progress).open.remove(&service);
         }
         Ok(())

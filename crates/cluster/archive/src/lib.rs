@@ -19,6 +19,7 @@
 #![forbid(unsafe_code)]
 
 mod api;
+mod clock;
 mod entry;
 mod expiry;
 mod history;
@@ -71,7 +72,7 @@ pub async fn run(
 
 /// While no control daemon answers, the last duties stand.
 async fn follow_duties(shared: &Shared, keepers: &Keepers, address: SocketAddr) -> Result<Infallible> {
-    let mut was_answered = true;
+    let (mut was_answered, mut did_agree) = (true, true);
     loop {
         let (duties, mut behind, mut open) = (shared.duties(), Behind::new(), BTreeSet::new());
         for standing in keepers.standings() {
@@ -87,6 +88,10 @@ async fn follow_duties(shared: &Shared, keepers: &Keepers, address: SocketAddr) 
         match outcome {
             Ok(duties) => {
                 let names = Vec::from_iter(duties.fleet.services.values().map(|it| it.name));
+                let agree = shared.compare_clock(duties.time);
+                if std::mem::replace(&mut did_agree, agree) && !agree {
+                    tracing::warn!("this machine's clock is far from the control daemon's, {}", duties.time);
+                }
                 shared.set_duties(duties);
                 names.into_iter().try_for_each(|name| keepers.start(name))?;
             }

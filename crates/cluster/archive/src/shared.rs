@@ -2,11 +2,15 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use anyhow::Result;
 use control::archiving::Duties;
 use control::client::Cluster;
+use control::time::Time;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use vault::SealedFiles;
+
+use crate::clock::{Clock, Reading};
 
 /// How many whole states are received at once, which spares the nodes' links.
 const BASES_AT_ONCE: usize = 4;
@@ -21,6 +25,7 @@ pub struct Shared {
     pub checks: Semaphore,
     pub exports: Arc<Semaphore>,
     duties: Mutex<Arc<Duties>>,
+    clock: Mutex<Clock>,
 }
 
 impl Shared {
@@ -33,11 +38,21 @@ impl Shared {
             checks: Semaphore::new(LOADS_AT_ONCE),
             exports: Arc::new(Semaphore::new(LOADS_AT_ONCE)),
             duties: Mutex::default(),
+            clock: Mutex::default(),
         }
     }
 
     pub fn duties(&self) -> Arc<Duties> {
         lock(&self.duties).clone()
+    }
+
+    pub fn now(&self) -> Result<Time> {
+        lock(&self.clock).time(Reading::now())
+    }
+
+    /// Says whether they agree.
+    pub fn compare_clock(&self, control_daemons: Time) -> bool {
+        lock(&self.clock).compare(Reading::now(), control_daemons)
     }
 
     pub fn set_duties(&self, duties: Duties) {

@@ -298,6 +298,20 @@ fn after_damage_is_found_the_next_point_is_a_base_or_brings_the_base_file_again(
 }
 
 #[test]
+fn a_lost_base_file_is_listed_and_all_needs_are_asked_for_until_a_point_with_a_digest_has_come() {
+    let mut rig = Rig::new(None);
+    rig.run(2);
+    let lost = rig.history.path_of_blob(hash(&rig.state.0[3]));
+    fs::remove_file(&lost).unwrap();
+    assert!(rig.restore(rig.now).is_err());
+    assert!(rig.history.listing().damaged.concat().contains(lost.to_str().unwrap()));
+    rig.point(false);
+    assert!(rig.history.wants_needs(), "only a point with a digest lists the claimed files");
+    rig.point(true);
+    assert!(!rig.history.wants_needs() && rig.history.listing().damaged.is_empty());
+}
+
+#[test]
 fn a_damaged_base_is_made_up_for_by_the_one_before_and_keeps_that_from_expiring() {
     let mut rig = Rig::new(None);
     assert!(rig.run(13));

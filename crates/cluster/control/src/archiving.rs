@@ -28,6 +28,8 @@ pub struct Duties {
     pub ended: Vec<ServiceId>,
     /// By their DNS names.
     pub revoked: Vec<String>,
+    /// The archive checks its own clock by it.
+    pub time: Time,
 }
 
 /// What `restore --list` shows of one name. Scripts depend on these fields.

@@ -21,14 +21,11 @@ pub fn stretched(pause: Duration, services: usize) -> Duration {
 pub struct Time(pub u64);
 
 impl Time {
+    /// The end of the year 9999. No later one can be shown.
+    pub const LAST: Self = Self(253_402_300_799_999);
+
     pub fn now() -> Self {
         SystemTime::now().into()
-    }
-
-    /// The first that is no earlier than a moment which has passed.
-    pub fn after(moment: std::time::Instant) -> Self {
-        let ago = moment.elapsed();
-        Self(Self::from(SystemTime::now() - ago).0 + 1)
     }
 
     /// Zero if that is later.

@@ -50,7 +50,7 @@ async fn report(
             .await?;
     }
     let revoked = view.credentials.revoked().holders().iter().map(Identity::dns_name).collect();
-    Ok(Json(Duties { fleet, networks, ended: open, revoked }))
+    Ok(Json(Duties { fleet, networks, ended: open, revoked, time: Time::now() }))
 }
 
 fn bounded(behind: Behind, fleet: &Fleet) -> Behind {
