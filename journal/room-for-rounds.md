@@ -1,8 +1,8 @@
 # A period that follows the room that there is
 
 - **Problem.** The period was 7 ms times the machine's busy share. A full machine so left a third of its cores idle while requests waited for their round. One with sixteen services had rounds that it could not afford.
-- **Choice.** The period is 0.5 ms divided by the idle share beyond 15%, from 0.75 to 12 ms. That share falls at once, and rises by a quarter of the difference in each half second.
-- **Result.** p99 falls by a fifth with two services and by about a tenth with eight, **for 11 to 25% more CPU.** Sixteen take an eighth less CPU, and the median turn's p99 halves. **The targets of 6, 3.5 and 25 ms are all missed,** and a round costs what it did.
+- **Choice.** The period is 12 ms with up to 15% of the cores idle, and halves for each further 16%, down to 0.75 ms. That share falls at once, and rises by a quarter of the difference in each half second.
+- **Result.** This curve is [fitted to the tables, and not yet measured on a quiet machine](#an-independent-check-by-a-model). They are of its forerunner, 0.5 ms divided by the idle share beyond 15%. With that, p99 falls by a fifth with two services and by about a tenth with eight, **for 11 to 25% more CPU.** Sixteen take an eighth less CPU, and the median turn's p99 halves. **The targets of 6, 3.5 and 25 ms are all missed,** and a round costs what it did.
 
 **Method.** Variants took turns of about a second, in random order, in one running `bench machine` on eight cores of a quiet virtual machine with 32 (AMD EPYC). They were release builds with a profile 40 to 50 commits old.
 Each table is one cluster, so compare only within it. *Turn* is the median turn's p99 over all services, and *worst* is the worst service's over all of a variant's turns. Cores are those of the processes, for each service.
@@ -93,3 +93,28 @@ Nothing was built for either.
 - **Beside twenty heavy writers** one run had p99 of 3.3 s and one failover, with under three cores busy. It took turns among switches, and had the first new rule. Neither skipping flushes nor keeping to the other half of the cores brought p50 under 140 ms.
   Fewer turns on the disk changed little, and this may be why: a booking ends 50 ms from now at the latest, so with enough slow writers each goes every 50 ms, whatever their share is.
   With eight of them on three cores of a busy machine, the disk took 491 MB/s, 372 with a limit of 250 ms, and 389 with 1 s. The neighbour's p99 was 17, 13 and 21 ms. Three services failed over in that run, under we don't know which limit, so it was left as it is.
+
+## An independent check, by a model
+
+**The curve.** Eight services paid 11% more CPU for next to nothing at p99. A larger dividend can't mend that: 1 ms gives eight their old period, and two theirs as well. So the curve is steeper where there is room.
+
+| Period in ms, by arithmetic | Idle share | The old rule | 0.5 ms divided | 1 ms divided | **Halving** |
+|---|---|---|---|---|---|
+| Two services | 0.72 | 2.0 | 0.9 | 1.8 | 1.0 |
+| Eight | 0.36 | 4.5 | 2.4 | 4.8 | 4.8 |
+| Sixteen | 0.15 to 0.2 | 6.0 to 5.6 | 12 to 10 | 12 | 12 to 9.7 |
+
+Where eight services leave over 39% idle, as on faster cores, they still get shorter rounds than before, and pay for them.
+
+**Two attempts to measure it failed,** since the host was overloaded: the cores waited for it for up to 180 s a run. In the second, 4ed835b2 alternated with a halving for each 15%, with heaps of 20 MB.
+Eight services took 0.961, 0.948 and 0.954 cores each before, and 0.952, 0.912 and 0.950 after. Their cores were full and p99 was 170 to 1,044 ms, so that says nothing of the curve's middle.
+
+**Heavy neighbours,** in the first attempt, with `bench alone --heap 100M --test neighbours --duration 6s`. Clusters of runs that had timed out may still have been running beside these.
+
+| | p99 beside them, ms | Failovers |
+|---|---|---|
+| 4ed835b2 | 163, 214, 233 | 0, 0, 0 |
+| c665a73e, with that halving | 249, 834, 179 | 0, 0, 0 |
+| That, with bookings of the disk up to 500 ms | 3,899, 31, 3,441 | 0, 0, 0 |
+
+So the failover did not come again, and longer bookings are no remedy. **The cause of the stalls of over 3 s is not known.**

@@ -1,6 +1,6 @@
 //! The time from the beginning of one round to that of the next.
 //!
-//! Shorter rounds answer sooner and cost more, so the period is inversely proportional to the machine's spare time.
+//! Shorter rounds answer sooner and cost more, so the period halves with each further part of the cores that is idle.
 //! Shorter rounds leave less of that, so the rule steadies itself. It has no memory of the period, so all services on
 //! the same cores come to the same one.
 
@@ -9,8 +9,8 @@ use std::time::Duration;
 use crate::Path;
 use crate::clients::Clients;
 use crate::settings::rounds::{
-    DOUBLES_EVERY, FEW_PACKETS, LONGEST, LONGEST_FOR_FEW, LONGEST_FOR_MANY, RESERVE, SHORTEST,
-    WITH_ALL_CORES, WORTH_A_ROUND,
+    DOUBLES_EVERY, FEW_PACKETS, HALVING_ROOM, LONGEST, LONGEST_FOR_FEW, LONGEST_FOR_MANY, RESERVE, SHORTEST,
+    WORTH_A_ROUND,
 };
 use crate::window::Window;
 
@@ -31,8 +31,8 @@ impl Room {
     }
 
     fn period(self) -> Duration {
-        let spare = (self.0 - RESERVE).max(WITH_ALL_CORES.div_duration_f64(LONGEST_FOR_MANY));
-        WITH_ALL_CORES.div_f64(spare).max(SHORTEST)
+        let halvings = (self.0 - RESERVE).max(0.0) / HALVING_ROOM;
+        LONGEST_FOR_MANY.div_f64(halvings.exp2()).max(SHORTEST)
     }
 }
 
@@ -70,9 +70,17 @@ mod tests {
 
     #[test]
     fn the_period_settles_and_is_longer_for_more_services() {
-        for (services, expected) in [(2, 0.8..1.0), (8, 2.0..2.6), (16, 9.0..11.0), (30, 11.9..12.1)] {
+        for (services, expected) in [(2, 0.8..1.0), (8, 3.0..3.5), (16, 9.0..11.0), (30, 11.9..12.1)] {
             let periods = settle(services);
             assert!(periods.iter().all(|it| expected.contains(it)), "{services}: {periods:?}");
+        }
+    }
+
+    /// A full machine has about a third of its cores idle, and shorter rounds buy it little.
+    #[test]
+    fn a_full_machine_pays_for_no_more_rounds_than_its_busy_share_would_give() {
+        for idle_share in [0.0, 0.2, 0.3, 0.38] {
+            assert!(Room(idle_share).period() >= LONGEST.mul_f64(1.0 - idle_share), "{idle_share}");
         }
     }
 

@@ -10,8 +10,8 @@ const fn ms(count: u64) -> Duration {
 pub mod rounds {
     use super::*;
 
-    /// The period is this, divided by what the machine's [room](crate::Room) has beyond a reserve for bursts.
-    pub const WITH_ALL_CORES: Duration = Duration::from_micros(500);
+    /// The period halves for each this much that the machine's [room](crate::Room) has beyond a reserve for bursts.
+    pub const HALVING_ROOM: f64 = 0.16;
     pub const RESERVE: f64 = 0.15;
     pub const SHORTEST: Duration = Duration::from_micros(750);
     pub const LONGEST: Duration = ms(7);
