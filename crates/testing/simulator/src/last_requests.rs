@@ -64,8 +64,6 @@ impl World {
                 self.summary.frozen_last_requests += u64::from(freeze.is_some_and(|it| it.contains(&came)));
                 continue;
             }
-            // While it is on its way to a primary that fails, a request that is 0.1 s newer may be confirmed.
-            let is_too_far = self.network.distances.iter().any(|it| *it + ROUGHNESS > APART);
             let is_excused = freeze.is_some_and(|freeze| {
                 let earliest = came.min(freeze.start);
                 let may_be_newer = |(other, came): (usize, Moment)| {
@@ -79,8 +77,15 @@ impl World {
                     || carried_out.iter().any(|it| self.requests.copies(*it).any(may_be_newer))
             });
             // A gateway whose way leads through a backup is cut off while that stands still.
-            let was_cut_off = cause == BACKUPS_PAUSED && self.requests.was_relayed(request);
-            if !is_too_far && !is_excused && !was_cut_off && !self.requests.was_passed_by_reset(request) {
+            let is_much_newer = |(other, its): (usize, Moment)| {
+                other != gateway && its + self.network.distances[other] + ROUGHNESS > came + APART
+            };
+            let was_cut_off = cause == BACKUPS_PAUSED
+                && self.requests.was_relayed(request)
+                && carried_out
+                    .iter()
+                    .any(|it| self.requests.copies(*it).any(|it| is_much_newer(it) && it.1 < self.calm_at));
+            if !is_excused && !was_cut_off && !self.requests.was_passed_by_reset(request) {
                 return Err(self.failure(&format!("last request {} was lost after {cause}", request.0)));
             }
         }

@@ -157,6 +157,8 @@ impl World {
             self.run_for(LOOK / 5)?;
             struck += LOOK / 5 * u32::from(self.now < self.calm_at);
             match is_made(self) {
+                // Only the wait for a successor is excused.
+                Some(_) if self.summary.promotions == promotions && self.now > began + CHANGE_LIMIT => break,
                 Some(steps) if steps == expected => {
                     self.traps.stages.clear();
                     return Ok(());

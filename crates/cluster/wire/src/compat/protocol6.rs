@@ -159,7 +159,14 @@ mod tests {
 
     #[test]
     fn a_doubt_and_a_choked_path_change_nothing_else_that_a_source_says() {
-        let cases = [(0, 0, 0), (900, 99, 50), (900, 500, 512), (900, 950, 900), (262_143, 40_000, 262_143)];
+        let cases = [
+            (0, 0, 0),
+            (900, 0, 50),
+            (900, 99, 50),
+            (900, 500, 512),
+            (900, 950, 900),
+            (262_143, 40_000, 262_143),
+        ];
         for (waited, doubt, told) in cases.into_iter().chain([(262_144, 500, 50), ((1 << 30) - 1, 500, 50)]) {
             for (attempt, is_choked) in [(Attempt::AfterDelivery, false), (Attempt::AfterDelivery, true)] {
                 let mut source = Source::new(MS * waited, Scope::Named(7));
