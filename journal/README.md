@@ -245,6 +245,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
+- [A frozen gateway read a newer write before an aborted one that lay in another of its queues](bug-queues-of-one-gateway.md), and the rest of that independent check.
 - [A fault of a node lost last requests that nothing conflicted with](bug-lost-last-requests.md).
 - [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
 - [A starved primary stays while its backups' cores are never idle](bug-starved-primary-stays.md).

@@ -97,6 +97,7 @@ pub(crate) enum Width {
     Word = 0x00,
     Half = 0x08,
     Byte = 0x10,
+    Double = 0x18,
 }
 
 pub enum Operation {

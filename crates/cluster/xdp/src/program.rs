@@ -2,6 +2,7 @@
 //!
 //! That on a card takes only whole TCP segments that a known client has sent to the card's own hardware address, for a
 //! service. So it takes nothing that is for the machine itself, and a flood from forged addresses fills no ring.
+//! It writes the time over the hardware addresses of each frame that it takes, so that a card's queues can be merged.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -9,6 +10,7 @@ use std::net::Ipv4Addr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use anyhow::{Context, Result};
+use state::Moment;
 
 use crate::bpf::Operation::*;
 use crate::bpf::Test::*;
@@ -85,8 +87,10 @@ fn code(known: &Map<10>, sockets: &Map<4>, threads: usize) -> Vec<Do> {
     const FRAME: Register = 7;
     const STACK: Register = 10;
     const LOOK_UP: i32 = 1;
+    const READ_CLOCK: i32 = 5;
     const REDIRECT: i32 = 51;
     const PASS: i32 = 2;
+    const TAKE: i32 = 4;
     const IP: i16 = 14;
     const KEY: i16 = -16;
     let as_read = |number: u16| i32::from(number.to_be());
@@ -128,12 +132,19 @@ fn code(known: &Map<10>, sockets: &Map<4>, threads: usize) -> Vec<Do> {
         &[Do::read(Word, 2, (CONTEXT, 16))],
         &[Do::with_number(Multiply, 2, threads as i32), Do::with_register(Add, 2, 1)],
         &sockets.load_into(1),
-        &[Do::with_number(Set, 3, PASS), Do::call(REDIRECT), Do::RETURN],
+        &[Do::with_number(Set, 3, PASS), Do::call(REDIRECT), Do::leave_if(0, Unequal, TAKE)],
+        &[Do::call(READ_CLOCK), Do::write(Double, (FRAME, 0), 0)],
+        &[Do::with_number(Set, 0, TAKE), Do::RETURN],
     ]
     .concat();
     Do::lead_jumps_to_end(&mut code);
     code.extend([Do::with_number(Set, 0, PASS), Do::RETURN]);
     code
+}
+
+/// When the program has taken a frame, by a clock that is the same for all cards.
+pub(crate) fn date(frame: &[u8]) -> Moment {
+    Moment(frame.first_chunk().copied().map_or(0, u64::from_ne_bytes))
 }
 
 fn find_thread(register: Register, threads: usize) -> [Do; 4] {

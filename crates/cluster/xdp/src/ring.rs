@@ -51,7 +51,7 @@ impl Drop for Mapping {
 pub(crate) struct Ring<T> {
     memory: Mapping,
     layout: libc::xdp_ring_offset,
-    size: u32,
+    pub size: u32,
     /// How many it has pushed or popped, which Linux may not have been shown yet.
     own: u32,
     entries: PhantomData<T>,

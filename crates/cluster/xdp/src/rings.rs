@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use ahash::HashMap;
 use state::Moment;
@@ -12,6 +13,8 @@ use crate::keeper::Shortcut;
 use crate::socket::Socket;
 
 pub(crate) const ETHERNET_HEADER: usize = 14;
+/// Frames that have come to different queues within this time may change places.
+const TOGETHER: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Party {
@@ -69,16 +72,21 @@ impl Rings {
 
     /// Hands over clients' IP packets, which may have padding after them, from up to `most` frames of each ring.
     /// Returns whether any ring has more.
+    ///
+    /// The oldest go first. A card spreads a client's connections over its queues, and after a standstill one of them
+    /// may hold a request that was given up for that in another.
     pub fn receive(&mut self, most: usize, mut deliver: impl FnMut(&mut [u8])) -> bool {
         let version = self.shortcut.version.load(Ordering::Acquire);
         if version != self.version && !self.has_staged {
             (self.view, self.version) = (self.shortcut.view.lock().clone(), version);
         }
         self.is_barred = !self.view.cards.is_empty() && self.shortcut.barrier.bars();
-        let mut has_more = false;
+        // This thread may stand still between two rings. But the second look finds all that is older than the first's find.
+        let Some(oldest) = self.oldest() else { return false };
+        let (until, mut has_more) = (self.oldest().map_or(oldest, |it| it.min(oldest)) + TOGETHER, false);
         for card in &self.view.cards {
             for socket in card[self.thread].lock().iter_mut() {
-                has_more |= socket.receive(most, |frame| {
+                has_more |= socket.receive(most, until, |frame| {
                     if !self.is_barred {
                         deliver(frame.get_mut(ETHERNET_HEADER..).unwrap_or_default());
                     }
@@ -86,6 +94,17 @@ impl Rings {
             }
         }
         has_more
+    }
+
+    /// The most frames that wait in all of its rings together.
+    pub fn capacity(&self) -> usize {
+        let of_card = |card: &Sockets| card[self.thread].lock().iter().map(Socket::capacity).sum::<usize>();
+        self.view.cards.iter().map(of_card).sum()
+    }
+
+    fn oldest(&self) -> Option<Moment> {
+        let of_card = |card: &Sockets| card[self.thread].lock().iter().filter_map(Socket::oldest).min();
+        self.view.cards.iter().filter_map(of_card).min()
     }
 
     /// If not, [`send`](Self::send) has the keeper look for a way to it.

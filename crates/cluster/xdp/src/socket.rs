@@ -15,6 +15,7 @@ use rustix::net::xdp::{SocketAddrXdp, SocketAddrXdpFlags, SocketAddrXdpWithShare
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType};
 use state::Moment;
 
+use crate::program::date;
 use crate::ring::{Mapping, Ring};
 
 const FRAME: usize = 2048;
@@ -143,17 +144,27 @@ impl Pool {
 }
 
 impl Socket {
-    /// Hands over the Ethernet frames in up to `most` entries of the ring. Returns whether there are more.
-    pub fn receive(&mut self, most: usize, mut deliver: impl FnMut(&mut [u8])) -> bool {
-        let waiting = self.received.waiting();
-        let (count, has_more) = (waiting.len().min(most), waiting.len() > most);
-        if count == 0 {
-            return false;
-        }
-        let frames = waiting.take(count);
-        for frame in frames.clone() {
+    pub fn capacity(&self) -> usize {
+        self.received.size as usize
+    }
+
+    /// When the first of the waiting frames came.
+    pub fn oldest(&self) -> Option<Moment> {
+        // SAFETY: Linux has given it to this socket, and gets it back only in `receive`.
+        let bytes = unsafe { self.pool.bytes(self.received.waiting().next()?) };
+        Some(date(if self.pieces.is_empty() { bytes } else { &self.pieces }))
+    }
+
+    /// Hands over the frames that came `until` then, from up to `most` entries of the ring. Returns whether there are more.
+    pub fn receive(&mut self, most: usize, until: Moment, mut deliver: impl FnMut(&mut [u8])) -> bool {
+        let (waiting, mut count) = (self.received.waiting(), 0);
+        for frame in waiting.clone().take(most) {
             // SAFETY: Linux has given it to this socket, and gets it back only below.
             let bytes = unsafe { self.pool.bytes(frame) };
+            if self.pieces.is_empty() && date(bytes) > until {
+                break;
+            }
+            count += 1;
             let is_last = frame.options & libc::XDP_PKT_CONTD == 0;
             if is_last && self.pieces.is_empty() {
                 deliver(bytes);
@@ -165,8 +176,12 @@ impl Socket {
                 self.pieces.clear();
             }
         }
+        let has_more = waiting.len() > count;
+        if count == 0 {
+            return has_more;
+        }
         let mut to_fill = self.pool.to_fill.lock();
-        frames.for_each(|frame| to_fill.push(frame.addr));
+        waiting.take(count).for_each(|frame| to_fill.push(frame.addr));
         to_fill.publish();
         self.received.pop(count);
         has_more

@@ -1,7 +1,8 @@
 //! The rings on a virtual cable, between two network namespaces of the test's own. It needs root.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::thread;
@@ -22,9 +23,19 @@ fn enter_new_network() {
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
 }
 
+fn within(network: &File, work: impl FnOnce() + Send) {
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            rustix::thread::move_into_link_name_space(std::os::fd::AsFd::as_fd(network), None).unwrap();
+            work()
+        });
+    });
+}
+
 struct Bench {
     rings: Rings,
     client: UdpSocket,
+    far: File,
 }
 
 impl Bench {
@@ -49,18 +60,18 @@ impl Bench {
              tuntap add services mode tun\nlink set services up\nroute add {SERVICE} dev services"
         );
         Tool::Ip.run(&near).unwrap();
-        let set_up_far = move || {
-            rustix::thread::move_into_link_name_space(std::os::fd::AsFd::as_fd(&far), None).unwrap();
-            Tool::Ip.run(&format!("link set far up\naddress add {CLIENT}/8 dev far")).unwrap();
-        };
-        thread::spawn(set_up_far).join().unwrap();
+        let set_up_far = format!(
+            "link set far up\naddress add {CLIENT}/8 dev far\nroute add {SERVICE} via 10.9.0.1 dev far"
+        );
+        within(&far, || Tool::Ip.run(&set_up_far).unwrap());
 
         let threads = vec![(mio::Poll::new().unwrap().registry().try_clone().unwrap(), mio::Token(0))];
         let (tun, address) = ("services".to_owned(), Ipv4Addr::UNSPECIFIED);
         let (mut keeper, shortcut) =
             Keeper::new(Settings { tun, address, longest: [1500; 2], threads }).unwrap();
         shortcut.set_services(Arc::new([SERVICE].into()));
-        let (mut bench, began) = (Self { rings: Rings::new(shortcut.clone(), 0), client }, Instant::now());
+        let (mut bench, began) =
+            (Self { rings: Rings::new(shortcut.clone(), 0), client, far }, Instant::now());
         while !bench.stage(0, LEASE_ENDS) {
             assert!(began.elapsed() < PATIENCE, "{:?}", shortcut.standing());
             keeper.review();
@@ -97,6 +108,50 @@ fn frames_leave_in_order_and_are_used_again() {
         assert!((1..=100).all(|name| bench.stage(name, LEASE_ENDS)));
         assert_eq!(bench.arrivals(), Vec::from_iter(1..=100));
     }
+}
+
+/// A virtual cable brings all to its first queue, so a second card stands in for another queue.
+#[test]
+fn a_backlog_comes_out_of_the_rings_in_the_order_in_which_it_came() {
+    const PORTS: [u16; 6] = [100, 200, 201, 101, 102, 202];
+    let (mut bench, mut keeper) = Bench::with_idle_keeper();
+    let (other, far) = (Ipv4Addr::new(10, 8, 0, 2), bench.far.as_raw_fd());
+    let near = format!(
+        "link add second up type veth peer name other address 2:0:0:0:0:3 netns /proc/{}/fd/{far}\n\
+         address add 10.8.0.1/24 dev second\nneighbour add {other} lladdr 2:0:0:0:0:3 dev second",
+        std::process::id()
+    );
+    Tool::Ip.run(&near).unwrap();
+    let far = format!(
+        "link set other up\naddress add {other}/24 dev other\nroute add {SERVICE} via 10.8.0.1 dev other table 2\n\
+         rule add ipproto tcp dport 200-299 table 2"
+    );
+    within(&bench.far, || Tool::Ip.run(&far).unwrap());
+    // Nobody answers, so each sends one SYN.
+    let knock =
+        |port| TcpStream::connect_timeout(&(SERVICE, port).into(), Duration::from_millis(5)).unwrap_err();
+    let read = |rings: &mut Rings| {
+        let mut ports = Vec::new();
+        while rings.receive(256, |packet| ports.push(u16::from_be_bytes([packet[22], packet[23]]))) {}
+        ports
+    };
+    // Both ways are then known, to Linux too.
+    let (began, mut seen) = (Instant::now(), BTreeSet::new());
+    while seen.len() < 2 {
+        assert!(began.elapsed() < PATIENCE);
+        bench.rings.send(Party::Client(other), [&[], &[]], Moment(0), || LEASE_ENDS);
+        bench.rings.flush(|| LEASE_ENDS);
+        keeper.review();
+        within(&bench.far, || _ = [199, 299].map(knock));
+        seen.extend(read(&mut bench.rings));
+    }
+
+    within(&bench.far, || _ = PORTS.map(knock));
+    let mut ports = Vec::new();
+    while !PORTS.iter().all(|it| ports.contains(it)) && began.elapsed() < PATIENCE {
+        ports.extend(read(&mut bench.rings));
+    }
+    assert_eq!(Vec::from_iter(ports.into_iter().filter(|it| seen.insert(*it))), PORTS);
 }
 
 #[test]

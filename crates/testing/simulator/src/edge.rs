@@ -298,7 +298,9 @@ impl World {
         let ((datagrams, since), (packets, came)) = (thread.tunnel.read(now), thread.device.read(now));
         datagrams.into_iter().for_each(|it| self.read_tunnel(index, now, since, it));
         let mut gateway = self.edges[index].gateway.take().expect("it runs");
-        packets.into_iter().for_each(|packet| gateway.handle_queued_client(now, came, packet));
+        packets
+            .into_iter()
+            .for_each(|packet| gateway.handle_queued_client(now, came, gateway::Queue::Device, packet));
         input(&mut gateway, now);
         gateway.advance(now);
         while let Some(packet) = gateway.admit(now) {

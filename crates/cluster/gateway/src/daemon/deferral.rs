@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use state::Moment;
 
+use crate::Queue;
+
 /// A burst is no backlog.
 const BEHIND: Duration = Duration::from_millis(50);
 /// One service's flood of answers must not keep the others' requests out, and clients soon send theirs again.
@@ -18,8 +20,8 @@ const MOST: usize = 16_384;
 #[derive(Default)]
 pub(super) struct Deferral {
     since: Option<Moment>,
-    /// Each with the earliest that it can have come.
-    segments: Vec<(Moment, Bytes)>,
+    /// Each with the earliest that it can have come, and where it was read.
+    segments: Vec<(Moment, Queue, Bytes)>,
 }
 
 impl Deferral {
@@ -27,12 +29,12 @@ impl Deferral {
         self.since.is_some()
     }
 
-    pub fn push(&mut self, came: Moment, segment: Bytes) {
-        self.segments.push((came, segment));
+    pub fn push(&mut self, came: Moment, queue: Queue, segment: Bytes) {
+        self.segments.push((came, queue, segment));
     }
 
     /// `lag` is the age of what is left in the tunnel's queue.
-    pub fn take_due(&mut self, now: Moment, lag: Duration) -> Vec<(Moment, Bytes)> {
+    pub fn take_due(&mut self, now: Moment, lag: Duration) -> Vec<(Moment, Queue, Bytes)> {
         let is_behind = lag >= BEHIND;
         if is_behind && self.since.is_some_and(|since| now < since + LONGEST) && self.segments.len() < MOST {
             return Vec::new();
@@ -51,7 +53,7 @@ mod tests {
         let passed = |count, after, lag| {
             let mut deferral = Deferral::default();
             deferral.take_due(Moment(0), BEHIND);
-            (0..count).for_each(|_| deferral.push(Moment(0), Bytes::new()));
+            (0..count).for_each(|_| deferral.push(Moment(0), Queue::Device, Bytes::new()));
             (deferral.take_due(Moment(0) + after, lag).len(), deferral.is_on())
         };
         assert_eq!(passed(5, LONGEST / 2, BEHIND), (0, true));
