@@ -1,13 +1,13 @@
 # An independent check of moving by waits
 
 By a model that wrote none of it. Test builds ran 3 to 5 nodes on four cores that other work shared, so the waits are no measure of speed.
-Redis and a threaded server had checked loads of 1,000 to 2,000 requests a second. Half of the clients gave up after 0.3 s. Each case ran once.
+Redis and a threaded server had checked loads of 1,000 to 2,000 requests a second. Half of the clients gave up after 0.3 s. Most cases ran once.
 
 **No answer was lost or wrong, and no connection was reset.**
 
 | Tried, with `dev fault slow` | |
 |---|---|
-| One, two, then three of a service's machines at 90% | It moved twice, and then stayed. |
+| One, two, then three of a service's machines at 90% | It moved twice, and then stayed. In a second run it moved on to a machine that was as slow, and why is not known. |
 | All at 60% for 15 s | No move. |
 | Thirty slow spells of 0.1 to 0.6 s, on any node | One move. |
 | Slowness that follows the primary | Its rests doubled. |
