@@ -17,8 +17,11 @@ An epoch runs a long path once, after the program and the host have had the cach
 | Again | 82.5 to 69.0 | 89.7 to 79.8 | 44.4 to 39.9 | 14.1 to 9.9 |
 | Redis, which that profile had not seen | 48.2 to 42.5 | 82.2 to 65.5 | 37.0 to 30.0 | 9.2 to 8.1 |
 
-**Cost.** Building the replica took 16.5 CPU-minutes where it took 15, and fewer of them run in parallel. Each renewal adds 0.9 MB to the repository. The gain fades as code changes, and nothing warns of that.
+**Cost.** Building the replica took 16.5 CPU-minutes where it took 15, and fewer of them run in parallel. Each renewal adds 0.9 MB to the repository. The gain fades as code changes.
 A release build shows no warnings: `make lint` does.
+
+**Noticing that.** `make profile-check` samples a short benchmark, and counts the time in Rust functions outside the hot section. That was 44% at c8f850c, whose profile was from 9bff760, and 11% just after a renewal, in one run each. It fails above 20%.
+The compiler's own warnings were weighed instead, but they miss a function that has been renamed. CI doesn't run the check, or each change to a hot function would need a renewal.
 
 **Alternatives.** BOLT, or making the profile in every build, would need root and more tools wherever a release is built. Marking cold paths by hand would not order functions.
 
