@@ -3,6 +3,17 @@
 use super::*;
 
 #[test]
+fn a_gateways_first_messages_vouch_for_no_later_ones_until_a_round_trip() {
+    let mut bench = Bench::new();
+    bench.send(0, (1, 'n'));
+    (bench.sessions[1], bench.paths[1]) = (3, 550 * MS);
+    bench.hear(1, None);
+    bench.wait(70);
+    bench.send(1, (2, 'o'));
+    assert_eq!(bench.take(), "nO");
+}
+
+#[test]
 fn a_held_request_is_stale_exactly_if_newer_input_has_gone_in() {
     for held in [frozen, repeat] {
         for (newer_by, expected) in [(-300, "nx"), (0, "nx"), (101, "nX"), (400, "nX")] {
