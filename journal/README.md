@@ -288,6 +288,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
+- [After a series of outages, a client with BBR limits itself](bug-client-limits-itself.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [Two frozen gateways lose a last request before a reset](bug-two-frozen-gateways.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).

@@ -67,9 +67,22 @@ fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
     assert_eq!(cluster.status(name).state, State::Holding);
 }
 
+/// After a series of outages a client's own TCP can hold its requests back: see journal/bug-client-limits-itself.md.
+/// The cap on its timer is still too long to make up for a gateway that fails to replay.
+fn keep_clients_sending(cluster: &TestCluster) {
+    let set = |name: &str, value: &str| std::fs::write(format!("/proc/sys/net/ipv4/tcp_{name}"), value);
+    cluster.among_clients(|| {
+        set("congestion_control", "reno").unwrap();
+        set("retries2", "255").unwrap();
+        // Linux has it from 6.15.
+        let _ = set("rto_max_ms", "1500");
+    });
+}
+
 #[test]
 fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
     let cluster = three_nodes();
+    keep_clients_sending(&cluster);
     let plan = Plan { saves: 0.02, opening: 1, half_closed: 1, ..busy_load() };
     let load = cluster.load(&run_savers(&cluster, "disk"), plan);
     let mut random = seeded_random();

@@ -1,0 +1,19 @@
+# After a series of outages, a client's own TCP holds its requests back
+
+- **Found by** `power::in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall`, which cuts the power twenty times in 40 s, half of the time the gateways' too.
+  It failed in 2 of 28 runs on cores of its own, and twice on a crowded machine. Every replica had been promoted in time.
+- **A wrong guess.** We first put it down to crowded cores. But the seed 17987771689840756220 shows it often on free ones, and at 4ed835b too.
+- **Two causes,** both read from `ss -ti` in the clients' network:
+  - A client with BBR sent at a constant 40 kbit/s, with a pacing gain of 1 and 170 kB unsent. We infer that it took the outages' losses for a rate limit.
+  - A client's timer had doubled five times, to 6.8 s, and no gateway had its bytes any more. That is [the known back-off](bug-client-back-off.md), which short outages in a row can build up too.
+
+| Clients, with that seed | Runs with a wait of over 3 s | The longest, s |
+|---|---|---|
+| BBR, at 4ed835b | 7 of 10 | 20.3 |
+| BBR, at c8f850c | 3 of 6 | 13.2 |
+| Reno | 4 of 20 | 12.0 |
+| Reno, with the timer capped at 1.5 s | 0 of 8 | 1.9 |
+
+- **No fix.** Only the client has those bytes, and it decides when to send them. The [fault model](../docs/fault-model.md#waits-that-nothing-can-end) has both.
+- **The test** judged those waits as ours, so its clients now have the last row's settings. Its cuts, load and limit are the same.
+  The guide's cap of 1 s would hide a gateway that fails to replay. With 1.5 s, such a wait would by arithmetic reach 3.3 s. That was not tried.
