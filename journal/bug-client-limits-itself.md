@@ -9,11 +9,12 @@
 
 | Clients, with that seed | Runs with a wait of over 3 s | The longest, s |
 |---|---|---|
-| BBR, at 4ed835b | 7 of 10 | 20.3 |
+| BBR, at 4ed835b | 9 of 12 | 20.3 |
 | BBR, at c8f850c | 3 of 6 | 13.2 |
 | Reno | 4 of 20 | 12.0 |
 | Reno, with the timer capped at 1.5 s | 0 of 8 | 1.9 |
 
-- **No fix.** Only the client has those bytes, and it decides when to send them. The [fault model](../docs/fault-model.md#waits-that-nothing-can-end) has both.
-- **The test** judged those waits as ours, so its clients now have the last row's settings. Its cuts, load and limit are the same.
-  The guide's cap of 1 s would hide a gateway that fails to replay. With 1.5 s, such a wait would by arithmetic reach 3.3 s. That was not tried.
+- **Open.** Only the client has those bytes, and it decides when to send them. But one client kept its back-off across ACKs that advanced, and [TCP timestamps](bug-no-timestamps.md) would probably have ended that. They were not tried.
+- **The test** counted waits that the promise `gateway-loss` excuses, so its clients now have the last row's settings. Its cuts, load and limit are the same.
+  An independent check of that change, by a model, called it a loosening: the cap also helps in cuts that the gateways survive, and could hide a missing replay.
+  So `power::power_cuts_that_the_gateways_survive_*` has clients with no cap. Neither test has clients with BBR. Stricter still would be default clients, excused only while a capture shows that no gateway has their bytes.

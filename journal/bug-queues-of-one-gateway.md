@@ -40,7 +40,7 @@ About 7,000 runs of all mixes, many with slow machines and loads, put one reques
 
 | Seeds | Cause |
 |---|---|
-| 73000136, `old-bytes` | An aborted request went in behind one that was 158 ms newer. A new primary's first message from a frozen gateway was 550 ms old, and there was no round trip to show that. So a copy that the woken old primary passed on 70 ms later seemed prompt. A gateway now counts as new until its first round trip, for 1 s at most. |
+| 73000136, `old-bytes` | An aborted request went in behind one that was 158 ms newer. A new primary's first message from a frozen gateway was 550 ms old, and there was no round trip to show that. So a copy that the woken old primary passed on 70 ms later seemed prompt. A gateway now counts as new until its first round trip, for 1 s at most. By an independent reading, by a model, the misorder stays possible after that second, and a prompt last request can be taken for stale during it. |
 | 72000146, `old-bytes` | A last request was lost in a drain. A gateway 60 ms away had asked all nodes, and the successor's first answer came through the drained one. The gateway took that for its way, and that replica was deleted 9 ms later. To try: a new term's direct way counts as proven for a round trip. |
 | 11 of 300 of `slow-syncs`, with `--loads`, such as 71080019 | A wait of just over 3 s after all replicas were killed. In the two that were traced, a load and a split vote added up, with syncs of 350 ms. |
 | 71330010, `recoveries`, with `--loads --slow-cores` | A disk was rolled back as a handover began. The vote split, and the voter that had chosen the newcomer then answered no other candidate for over 3 s. It resembles [an open wait](bug-rare-holds.md). |

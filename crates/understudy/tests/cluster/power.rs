@@ -67,38 +67,44 @@ fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
     assert_eq!(cluster.status(name).state, State::Holding);
 }
 
-/// After a series of outages a client's own TCP can hold its requests back: see journal/bug-client-limits-itself.md.
-/// The cap on its timer is still too long to make up for a gateway that fails to replay.
-fn keep_clients_sending(cluster: &TestCluster) {
-    let set = |name: &str, value: &str| std::fs::write(format!("/proc/sys/net/ipv4/tcp_{name}"), value);
-    cluster.among_clients(|| {
-        set("congestion_control", "reno").unwrap();
-        set("retries2", "255").unwrap();
-        // Linux has it from 6.15.
-        let _ = set("rto_max_ms", "1500");
-    });
+/// A series of outages can make a client's own TCP hold its requests back: see journal/bug-client-limits-itself.md.
+fn set_clients_tcp(cluster: &TestCluster, name: &str, value: &str) -> std::io::Result<()> {
+    cluster.among_clients(|| std::fs::write(format!("/proc/sys/net/ipv4/tcp_{name}"), value))
 }
 
-#[test]
-fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
-    let cluster = three_nodes();
-    keep_clients_sending(&cluster);
+fn survives_power_cuts(cluster: &TestCluster, cuts: u32, may_cut_gateways: bool) {
+    set_clients_tcp(cluster, "congestion_control", "reno").unwrap();
     let plan = Plan { saves: 0.02, opening: 1, half_closed: 1, ..busy_load() };
-    let load = cluster.load(&run_savers(&cluster, "disk"), plan);
+    let load = cluster.load(&run_savers(cluster, "disk"), plan);
     let mut random = seeded_random();
-    for cut in 1..=20 {
+    for cut in 1..=cuts {
         // A quarter of the cuts strike while the site is still coming back from the last.
         if cut % 4 != 0 {
             load.wait_for_answers(random.random_range(1..1000)).unwrap();
         }
         thread::sleep(random.random_range(Duration::ZERO..Duration::from_millis(500)));
-        let gateways = random.random::<bool>().then_some(Target::Gateways);
-        cut_power_under(&load, &cluster, &Vec::from_iter(SITE.into_iter().chain(gateways)));
+        let gateways = (random.random::<bool>() && may_cut_gateways).then_some(Target::Gateways);
+        cut_power_under(&load, cluster, &Vec::from_iter(SITE.into_iter().chain(gateways)));
     }
     assert_unharmed(load);
     for name in ["jobs", "kv"] {
         cluster.await_state(name, State::Protected);
     }
+}
+
+/// What a gateway had when it died, only the client can send again. So its timer is capped, as the guide says.
+#[test]
+fn in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall() {
+    let cluster = three_nodes();
+    set_clients_tcp(&cluster, "retries2", "255").unwrap();
+    // Linux has it from 6.15.
+    let _ = set_clients_tcp(&cluster, "rto_max_ms", "1500");
+    survives_power_cuts(&cluster, 20, true);
+}
+
+#[test]
+fn power_cuts_that_the_gateways_survive_cost_no_wait_for_a_clients_own_timer() {
+    survives_power_cuts(&three_nodes(), 12, false);
 }
 
 #[test]
