@@ -181,7 +181,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 ## Testing and measuring
 
-- [Where the time goes on a full machine](where-the-time-goes.md). It is at about 1.8 times a bare model's p99 and CPU, and the rebuilt primary changed neither measurably.
+- [Where the time goes on a full machine](where-the-time-goes.md). It is at about 1.8 times a bare model's p99 and CPU, and the rebuilt primary changed neither measurably. At ea8ac5b the nodes write half as much as in 0.3, for about 5% less CPU.
 - [Figures of earlier builds](earlier-figures.md). The benchmarks up to the first release.
 - [What the fixes since e60a440 cost](cost-of-the-fixes.md). A service takes 8% more CPU.
 - [Checks of earlier builds](earlier-checks.md). Each promise's verdict from outside, and every run up to a5222ff.

@@ -7,6 +7,67 @@ Both figures are about 1.8 times a bare model's. A typical request mostly waits 
 
 **This is one full machine, and not a fleet of 300.** It does one machine's work, 8 primaries and 16 backups, but its nodes share cores and a disk, and no packet crosses a wire.
 
+The first section has the newest runs. All others are of d4bf28e, and so is the result above.
+
+## At ea8ac5b
+
+**Against 0.3 the nodes write under half as much, a request costs about 5% less CPU, and a crash is shorter. No gain shows at p99, and sixteen services still don't fit.**
+
+`bench machine --test steady,crash,drain --impatient`, on a virtual machine with 32 cores of an AMD EPYC, under Linux 6.18. The cluster had eight cores, the clients eight, and the drain's spare node four.
+The builds took turns, the old one first, each with its committed profile, and both under ea8ac5b's benchmark. The shares are differences of `/proc/stat` and the device's counters, over 60 s inside each steady run of 90 s.
+Only the drain ran beside other work: `bench uneven`, on other cores and the same disk. [Performance](../docs/performance.md#a-slow-machine-and-sixteen-services) has its figures, and those of sixteen services.
+
+| | ea8ac5b | 2f1c1fe | The limit † | ea8ac5b's median over it |
+|---|---|---|---|---|
+| **A request, in the worst service, ms** | | | | |
+| The typical one, p50 | 5.58, 5.32, 5.20 | 5.19, 6.70, 5.30 | 3.1 | 1.7 |
+| The slowest 1%, p99 | **15.6, 13.1, 9.7** | 21.4, 32.7, 10.4 | 6.1 | 2.1 |
+| p99.9 | 25.2, 21.3, 12.0 | 47.1, 70.6, 13.4 | | |
+| The slowest of any service | 65, 75, 20 | 64, 117, 25 | | |
+| p99 of all services together | 15.2, 12.8, 9.5 | 20.4, 25.6, 10.3 | | |
+| p99 of the load's own lag | 0.39, 0.27, 0.24 | 0.24, 1.38, 0.23 | | |
+| **Cores a service** | **0.608, 0.608, 0.613** | 0.634, 0.718, 0.643 | 0.33 | 1.8 |
+| **A request's CPU, µs** | | | | |
+| The program and its kernel | 44.0, 43.9, 44.0 | 49.0, 55.8, 49.1 | | |
+| The primary | 52.1, 52.1, 52.7 | 55.5, 60.9, 55.1 | | |
+| Both backups | 24.0, 24.7, 24.2 | 23.9, 26.8, 25.0 | | |
+| Gateways | 19.2, 18.9, 19.2 | 19.0, 21.1, 19.4 | | |
+| etcd and the daemons | 6.2, 5.9, 5.9 | 5.0, 5.7, 5.0 | | |
+| The host's threads | 6.4, 6.6, 7.4 | 6.1, 8.9, 7.3 | | |
+| **The eight cores' time, %** | | | | |
+| Computing, in user mode | 31, 31, 31 | 33, 39, 34 | | |
+| In Linux: sending, writing, faults and switches | 19, 20, 20 | 20, 21, 21 | | |
+| In interrupts, for packets and the disk | 6, 6, 6 | 6, 6, 6 | | |
+| Idle, while a thread waited for the disk | 8, 7, 5 | 7, 13, 8 | | |
+| Idle otherwise | 31, 33, 33 | 31, 16, 27 | | |
+| Withheld by the host | 0.6, 0.4, 0.1 | 0.0, 2.8, 0.0 | | |
+| Missed by Linux's sampling | 4, 3, 4 | 4, 3, 4 | | |
+| **The disk** | | | | |
+| Busy, % of the time | 57, 57, 55 | 57, 75, 65 | | |
+| The nodes write, MB/s | 120, 117, 117 | 203, 262, 264 | 68, the logs | 1.7 |
+| The device takes, MB/s | 132, 131, 131 | 218, 277, 279 | | |
+| Flushes a second | 3,624, 3,756, 3,831 | 3,873, 3,584, 4,014 | | |
+| A flush when idle, ms | 0.58, 0.45, 0.49 | 0.48, 0.47, 0.56 | | |
+| A write under load, mean, ms | 0.15, 0.14, 0.13 | 0.13, 0.28, 0.16 | | |
+| **Memory of all processes, GB** | 16.3, 16.3, 16.3 | 16.2, 16.2, 16.2 | 10.8, three heaps | 1.5 |
+| **Other phases, until the last service is done** | | | | |
+| Filling 3,448 MiB and copying it, s | 30.5, 23.7, 31.5 | 86.0, 28.6, 29.2 | | |
+| A crash: longest wait, ms | 103, 111, 80 | 126, 124, 116 | | |
+| Services that failed over | 3, 5, 5 | 3, 4, 3 | | |
+| The worst p99 after that stall, ms | 17, 14, 18 | 14, 27, 11 | | |
+| A drain: longest wait, ms | 109, 282, 47 | stopped, 322, 187 | | |
+| It takes, s | 21.7, 24.6, 19.7 | stopped, 27.3, 22.4 | | |
+
+No answer was wrong, of 3.4 million in each steady run, and nothing failed over in one. [The table](#the-table) below says how the limit was counted.
+
+- **Why the slowest were slowest.** In each run all services together had nearly the worst one's p99, so they waited for something that they share. The host withheld 27 to 131 s of CPU from each of the first three runs, and 1 to 5 s from the rest, and p99 fell in both builds as it calmed.
+  That does not explain the old build's first run, whose eight cores lost nothing in the 60 s that were sampled. The medians' ratio of 0.61 is therefore no result.
+- **Some of the CPU's gain may be the profile's.** With a fresh one, 2f1c1fe took 0.60 to 0.63 cores on another day, as below.
+- **What stands in the way.** Eight services leave nearly 40% of the cores idle, and shorter rounds [cost more CPU than they gained](room-for-rounds.md). Sixteen fill 91 to 93% of them, and then p99 is 0.25 s.
+  A request must cost less before either target can be met, and a third of its cost is the primary's.
+- **Worse than 0.3, perhaps.** Sixteen services took 16 to 18 s to fill, against 8.6 in the old build's one run. In the 20 s soon after, their nodes wrote 3.3 and 3.9 times the logs, against 3.2, and once a primary changed. We did not find out why.
+- **Not measured:** the stages of a request, a kill, a freeze, other slow machines than one with 60% stolen, and all that is [listed below](#not-measured). Each turn had one crash and one drain.
+
 ## Method
 
 `understudy bench machine --test steady,kill,drain --duration 90s`: eight threaded servers, one of 2 GB and seven of 200 MB, each under 4,000 bursty requests a second, with every answer checked.
