@@ -18,3 +18,4 @@
 - **The test** counted waits that the promise `gateway-loss` excuses, so its clients now have the last row's settings. Its cuts, load and limit are the same.
   An independent check of that change, by a model, called it a loosening: the cap also helps in cuts that the gateways survive, and could hide a missing replay.
   So `power::power_cuts_that_the_gateways_survive_*` has clients with no cap. Neither test has clients with BBR. Stricter still would be default clients, excused only while a capture shows that no gateway has their bytes.
+  With the gateways' replay taken out, that new test still passed three times, with waits of 1.6 to 2.8 s. So outages this short don't show a missing replay, with or without a cap.
