@@ -274,6 +274,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
 - [A Java server that has just started falls behind](bug-young-java.md).
 - [Drains of a full cluster stall when the host takes its cores away](bug-drain-without-cores.md).
+- [A test of drains waited for a balance that is not promised](bug-uneven-after-a-stumble.md).
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
