@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
-use model::{MacAddress, Sysctl};
+use model::{MacAddress, Stdin, Sysctl};
 use sandbox::Signal;
 use sandbox::base::{self, CopySpec, OciImage, Originals, Owners};
 use tempfile::TempDir;
@@ -50,6 +50,11 @@ pub struct ProgramOptions {
     /// The signal that asks the program to stop [default: the image's, or TERM]
     #[arg(long, value_name = "SIGNAL")]
     stop_signal: Option<Signal>,
+    /// Its standard input: null, which ends at once, or open [default: null for a new service, and open for `sandbox`]
+    // `open` keeps alive an old server that quits at the end of its console's input; there is nothing to measure. Off
+    // because a start script that reads its input then hangs. See journal/whole-machine.md.
+    #[arg(long, value_name = "null|open")]
+    stdin: Option<Stdin>,
     /// The name of the program's machine [default: the service's name]
     #[arg(long, value_name = "NAME", value_parser = parse_hostname)]
     hostname: Option<String>,
@@ -216,6 +221,7 @@ impl ProgramOptions {
             env_file,
             pid_file,
             stop_signal,
+            stdin,
             hostname,
             mac_address,
             sysctl,
@@ -247,6 +253,7 @@ impl ProgramOptions {
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
         spec.pid_file = pid_file.or(spec.pid_file.take()).filter(|path| !path.is_empty());
         spec.stop_signal = stop_signal.map(|signal| signal.number() as u8).or(spec.stop_signal);
+        spec.stdin = stdin.or(spec.stdin);
         let identity = &mut spec.identity;
         identity.hostname = hostname.or(identity.hostname.take()).filter(|name| !name.is_empty());
         identity.mac_address = mac_address.or(identity.mac_address);

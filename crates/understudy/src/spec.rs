@@ -173,6 +173,7 @@ impl Line {
             forbids_patches,
             stop_signal,
             pid_file,
+            stdin,
             identity: MachineIdentity { hostname, mac_address, sysctls },
             origins: Origins { image: image_name, copies, keeps_owners },
             user: _,
@@ -190,6 +191,7 @@ impl Line {
         self.0.extend(forbids_patches.then(|| "--no-patching".to_owned()));
         self.add("stop-signal", stop_signal);
         self.add("pid-file", pid_file);
+        self.add("stdin", stdin);
         self.add("hostname", hostname);
         self.add("mac-address", mac_address);
         self.add("sysctl", sysctls.iter().map(|(key, value)| format!("{key}={value}")));

@@ -63,6 +63,7 @@ impl ServiceSpec {
             ("--release", !release.is_empty()),
             ("--keep", !keep.is_empty()),
             ("--archive", self.archive.is_some()),
+            ("--stdin", self.program.stdin.is_some()),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -93,6 +94,7 @@ impl ServiceSpec {
                 other.forbids_patches,
             )
             && one.identity == other.identity
+            && one.stdin == other.stdin
     }
 }
 
@@ -138,6 +140,9 @@ pub struct ProgramSpec {
     /// Where it writes the id of its main process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid_file: Option<String>,
+    /// Unless the operator has said, a service keeps what it last had, and a new one gets [`Stdin::Null`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stdin: Option<Stdin>,
     #[serde(default, skip_serializing_if = "crate::MachineIdentity::is_usual")]
     pub identity: crate::MachineIdentity,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -362,6 +367,17 @@ choices! {
         /// On two machines' disks.
         #[default]
         Disk = "disk",
+    }
+}
+
+choices! {
+    /// A program's standard input.
+    pub enum Stdin {
+        /// `/dev/null`, which ends at once.
+        #[default]
+        Null = "null",
+        /// A pipe, to which nobody writes in a service.
+        Open = "open",
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Launch {
     pub groups: Vec<u32>,
     /// The absolute path at which the program writes the id of its main process.
     pub pid_file: Option<Vec<u8>>,
+    /// Without one, it gets what the last run had.
+    pub stdin: Option<model::Stdin>,
     /// Whether its processes' ids go on from the last run's, so that an old pid file names none of them.
     pub takes_new_ids: bool,
 }
@@ -61,6 +63,7 @@ impl Kernel {
         host.fill_random(&mut *kernel.fs.tree.hash_key);
         kernel.fs.tree.has_only_base_times.insert(0, true);
         kernel.refuse_local_segments();
+        kernel.choose_input(model::Stdin::default());
         crate::net::start(&mut kernel, host, launch);
         kernel.restart(host, launch)?;
         Ok(kernel)
@@ -77,6 +80,7 @@ impl Kernel {
             // The command has checked them. One that is refused all the same shows in `status`.
             let _ = self.set_sysctl(name, value);
         }
+        launch.stdin.inspect(|&stdin| self.choose_input(stdin));
         self.forget_sessions_pids();
         self.fs.tree.has_memory_device.insert(0, true);
         let credentials =
@@ -112,7 +116,7 @@ fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result
         Errno::ENOEXEC => LaunchError::Format(text(name)),
         _ => LaunchError::Program(text(name), errno),
     };
-    cx.install(Body::Console(Console::Input), OpenFlags::empty()).map_err(failed)?;
+    cx.install_input().map_err(failed)?;
     for stream in [Stream::Output, Stream::Error] {
         cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY).map_err(failed)?;
     }

@@ -73,7 +73,8 @@ pub fn main(arguments: Arguments) -> Result<ExitCode> {
     start_logging(arguments.trace);
     let folder = files::temporary_folder().context("can't make a temporary folder")?;
     let blobs = BlobStore::open(&folder.path().join("blobs"))?;
-    let program = arguments.program.into_spec(&mut Default::default(), &blobs)?;
+    let mut program = arguments.program.into_spec(&mut Default::default(), &blobs)?;
+    program.stdin.get_or_insert(model::Stdin::Open);
     let setup = Setup {
         program,
         blobs,

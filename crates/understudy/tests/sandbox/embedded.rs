@@ -18,7 +18,8 @@ pub fn setup(command: &[&str], copies: &[(&Path, &str)], blobs: &Path) -> Setup 
     crate::address_space::take_share();
     let blobs = BlobStore::open(blobs).unwrap();
     let command = command.iter().map(|word| word.to_string()).collect();
-    let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    let mut program =
+        ProgramSpec { command, memory: 1 << 30, stdin: Some(model::Stdin::Open), ..ProgramSpec::default() };
     for &(host, guest) in copies {
         add_copy(&mut program, &CopySpec { host: host.into(), guest: guest.into() }, &blobs).unwrap();
     }

@@ -15,6 +15,7 @@ mod hangs;
 mod identity;
 mod images;
 mod increments;
+mod machine;
 mod makers;
 mod moved_pages;
 mod open_bugs;
@@ -68,6 +69,7 @@ fn main() {
         identity::all(),
         images::all(),
         increments::all(),
+        machine::all(),
         makers::all(),
         moved_pages::all(),
         open_bugs::all(),

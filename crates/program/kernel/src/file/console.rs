@@ -5,7 +5,7 @@ use linux_raw_sys::general::S_IFIFO;
 use serde::{Deserialize, Serialize};
 use state::{Queues, Single};
 
-use super::{Buffer, FileOps, OpenFile, Ready, Stat, Transfer};
+use super::{Body, Buffer, Fd, FileOps, OpenFile, OpenFlags, Ready, Stat, Transfer};
 use crate::call::{Call, Outcome, require};
 use crate::task::Tid;
 use crate::turn::TURN;
@@ -29,16 +29,33 @@ state::saved! {
 }
 
 impl Kernel {
+    /// For the next run, and those after it.
+    pub(crate) fn choose_input(&mut self, stdin: model::Stdin) {
+        *self.files.console_input.ended = stdin == model::Stdin::Null;
+    }
+
     /// How many bytes [`Kernel::give_input`] should be given at most.
     pub fn room_for_input(&self) -> usize {
         INPUT_CAPACITY.saturating_sub(self.files.console_input.bytes.get(0).len())
     }
 
-    /// Adds to the program's standard input. No bytes means that it has ended.
+    /// Adds to the program's standard input, unless that has ended. No bytes means that it ends now.
     pub fn give_input(&mut self, bytes: &[u8]) {
+        if *self.files.console_input.ended {
+            return;
+        }
         self.files.console_input.bytes.get_mut(0).push(bytes);
         *self.files.console_input.ended = bytes.is_empty();
         self.notify(Channel::Console, if bytes.is_empty() { Ready::HANG_UP } else { Ready::READ });
+    }
+}
+
+impl Call<'_> {
+    /// Gives a first process its descriptor 0. If it has no `/dev/null`, a pipe that has ended will do.
+    pub fn install_input(&mut self) -> Result<Fd, Errno> {
+        let input = &self.kernel.files.console_input;
+        let null = (*input.ended && input.bytes.get(0).is_empty()).then(|| crate::fs::open_null(self));
+        null.flatten().map_or_else(|| self.install(Body::Console(Console::Input), OpenFlags::empty()), Ok)
     }
 }
 

@@ -54,7 +54,7 @@ pub(crate) use self::locks::{
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};
 pub(crate) use self::open::{
-    PathFile, is_running, open, open_executable, open_memory_file, wait_for_base_file,
+    PathFile, is_running, open, open_executable, open_memory_file, open_null, wait_for_base_file,
 };
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;

@@ -120,6 +120,15 @@ pub(crate) fn open(
     open_existing(cx, node, target.into(), flags)
 }
 
+/// Unless the program has put something else in its place.
+pub(crate) fn open_null(cx: &mut Call) -> Option<Fd> {
+    let node = Walk::new(cx, Fd::WORKING_DIRECTORY).find(b"/dev/null", 0).ok()?;
+    let status = node.stat(cx.kernel);
+    let is_null = status.mode & S_IFMT == S_IFCHR
+        && matches!(Device::numbered(status.special_device), Some(Device::Null));
+    is_null.then(|| open_existing(cx, node, Via::Home, OpenFlags::LARGE_FILE).ok())?
+}
+
 fn is_known_device(number: u64) -> bool {
     Device::numbered(number).is_some() || TerminalFile::answers_to(number)
 }

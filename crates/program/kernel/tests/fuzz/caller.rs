@@ -15,6 +15,7 @@ pub fn launch() -> Launch {
     Launch {
         takes_new_ids: true,
         pid_file: None,
+        stdin: Some(model::Stdin::Open),
         groups: Vec::new(),
         volumes: Vec::new(),
         fifos: Vec::new(),

@@ -25,7 +25,8 @@ pub fn compile(name: &str, folder: &Path) -> PathBuf {
 pub fn setup(workloads: &Path, arguments: &[&str], folder: &Path) -> Setup {
     let blobs = BlobStore::open(&folder.join("blobs")).unwrap();
     let command = ["/workloads"].iter().chain(arguments).map(|word| word.to_string()).collect();
-    let mut program = ProgramSpec { command, memory: 4 << 30, ..ProgramSpec::default() };
+    let mut program =
+        ProgramSpec { command, memory: 4 << 30, stdin: Some(model::Stdin::Open), ..ProgramSpec::default() };
     let copy = format!("{}:/workloads", workloads.display()).parse().unwrap();
     sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
     Setup {

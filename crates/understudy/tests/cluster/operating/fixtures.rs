@@ -113,8 +113,14 @@ fn setup(folder: &Path, scratch: &Path) -> Setup {
     let blobs = BlobStore::open(scratch).unwrap();
     // With no optional features, and none of this machine's files, so that any machine can restore it.
     let (command, cpu_features) = (vec!["/program".into()], Some(Vec::new()));
-    let mut program =
-        ProgramSpec { command, cpu_features, memory: 1 << 30, whole_base: true, ..ProgramSpec::default() };
+    let mut program = ProgramSpec {
+        command,
+        cpu_features,
+        memory: 1 << 30,
+        whole_base: true,
+        stdin: Some(model::Stdin::Open),
+        ..ProgramSpec::default()
+    };
     let copy = format!("{}:/program", folder.join("program").display()).parse().unwrap();
     sandbox::base::add_copy(&mut program, &copy, &blobs).unwrap();
     Setup {
