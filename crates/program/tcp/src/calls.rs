@@ -133,12 +133,11 @@ impl Stack {
 
     /// Takes as many bytes as fit, or one whole datagram. TCP ignores `to`.
     pub fn send(&mut self, now: Moment, id: SocketId, bytes: &[u8], to: Option<SocketAddr>) -> Result<usize> {
-        let (protocol, unseen) = (self.saved.sockets[id].protocol, self.take_error(id).map_or(Ok(()), Err));
-        let sent = unseen.and_then(|()| match protocol {
-            Protocol::Tcp => self.send_stream(now, id, bytes, false),
-            Protocol::Udp => self.send_datagram(now, id, bytes, to),
-        });
-        if sent.is_err() && protocol == Protocol::Tcp && !self.unsaved.contains_key(&id) {
+        if self.saved.sockets[id].protocol == Protocol::Udp {
+            return self.send_datagram(now, id, bytes, to, udp::Header::default());
+        }
+        let sent = self.take_error(id).map_or_else(|| self.send_stream(now, id, bytes, false), Err);
+        if sent.is_err() && !self.unsaved.contains_key(&id) {
             self.timing.note_failed_write(id);
         }
         sent
@@ -321,10 +320,16 @@ impl Stack {
         }
     }
 
+    /// Whether the next call will fail with an error that has come meanwhile.
+    pub fn has_error(&self, id: SocketId) -> bool {
+        self.saved.sockets[id].error.is_some()
+    }
+
     /// `SO_ERROR`.
     pub fn take_error(&mut self, id: SocketId) -> Option<Error> {
         self.saved.sockets.get(&id)?.error?;
-        self.saved.sockets[id].error.take()
+        let error = self.saved.sockets[id].error.take();
+        self.saved.complaints.take_exact(id).or(error)
     }
 
     pub fn info(&self, id: SocketId) -> Info {
@@ -373,7 +378,7 @@ impl Stack {
         ready.set(Ready::READ_HANGUP, read_shut);
         ready.set(Ready::WRITE, !state.is_opening() && (socket.write_shut || has_room));
         ready.set(Ready::HANGUP, (read_shut && socket.write_shut) || (is_tcp && state == State::Closed));
-        ready.set(Ready::ERROR, socket.error.is_some());
+        ready.set(Ready::ERROR, socket.error.is_some() || self.saved.complaints.has_any(id));
         ready
     }
 

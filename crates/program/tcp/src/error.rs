@@ -46,11 +46,29 @@ pub enum Error {
     Already = 114,
     #[error("connection under way")]
     InProgress = 115,
+    #[error("machine is not on the network")]
+    NoNetwork = 64,
+    #[error("protocol error")]
+    Protocol = 71,
+    #[error("protocol not available")]
+    NoProtocol = 92,
+    #[error("host is down")]
+    HostDown = 112,
 }
 
 impl Error {
     /// Linux's number for this error.
     pub fn errno(self) -> u16 {
         self as u16
+    }
+
+    /// The nearest that state version 3 can read in a socket's record.
+    pub(crate) fn in_version_3(self) -> Error {
+        match self {
+            Error::NoNetwork | Error::Protocol | Error::NoProtocol | Error::HostDown => {
+                Error::HostUnreachable
+            }
+            known => known,
+        }
     }
 }

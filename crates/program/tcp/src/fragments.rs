@@ -73,9 +73,9 @@ impl Fragments {
 }
 
 impl Stack {
-    /// Queues a packet for the next cut, split if it is longer than the MTU. A router may split it further.
+    /// Queues a packet for the next cut, split if it is longer than its path's MTU. A router may split it further.
     pub(crate) fn send_in_fragments(&mut self, now: Moment, packet: Vec<u8>) {
-        let mtu = usize::from(self.saved.config.mtu);
+        let mtu = usize::from(self.path_mtu(now, Ipv4Packet::new_unchecked(&packet).dst_addr().into()));
         if self.fragments.split == 0 {
             // Start elsewhere than the previous primary did, whose last fragments may still wait.
             self.fragments.split = self.unguessable(Default::default(), now) as u16;

@@ -1,6 +1,6 @@
-//! ICMP: answers to pings, and "unreachable" in both directions.
+//! ICMP: answers to pings, and errors in both directions.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use smoltcp::wire::{
@@ -11,7 +11,8 @@ use state::Moment;
 use crate::connection::{Ending, LEAST_SEGMENT};
 use crate::packet::{HEADERS, IP_HEADER, Malformed, Route, start_packet};
 use crate::stack::LEAST_MTU;
-use crate::{Error, Stack, State};
+use crate::udp::UDP_HEADER;
+use crate::{Complaint, Error, Notice, Oversize, Protocol, Stack, State};
 
 const ICMP_HEADER: usize = 8;
 /// An error quotes the offending packet's IP header and this much after it.
@@ -35,6 +36,31 @@ impl Refusals {
     }
 }
 
+/// What Linux makes of an ICMP error, and whether it takes that for lasting.
+fn meaning(Notice { kind, code, .. }: Notice) -> (Error, bool) {
+    match (Icmpv4Message::from(kind), code) {
+        (Icmpv4Message::ParamProblem, _) => (Error::Protocol, true),
+        (Icmpv4Message::TimeExceeded, _) => (Error::HostUnreachable, false),
+        (_, 0 | 11) => (Error::NetworkUnreachable, false),
+        (_, 2) => (Error::NoProtocol, true),
+        (_, 3) => (Error::ConnectionRefused, true),
+        (_, 4) => (Error::MessageTooLong, true),
+        (_, 5) => (Error::NotSupported, false),
+        (_, 6 | 9) => (Error::NetworkUnreachable, true),
+        (_, 7) => (Error::HostDown, true),
+        (_, 8) => (Error::NoNetwork, true),
+        (_, 10 | 13..=15) => (Error::HostUnreachable, true),
+        _ => (Error::HostUnreachable, false),
+    }
+}
+
+/// This stack's own word that nothing listens at one of its addresses.
+pub(crate) fn closed_port(to: SocketAddr, payload: &[u8]) -> Complaint {
+    let (kind, code) = if to.is_ipv4() { (3, 3) } else { (1, 4) };
+    let notice = Some(Notice { from: to.ip(), kind, code });
+    Complaint { error: Error::ConnectionRefused, notice, detail: 0, to, quote: payload.to_vec() }
+}
+
 impl Stack {
     pub(crate) fn receive_icmp(&mut self, now: Moment, from: Ipv4Addr, body: &[u8]) -> Result<(), Malformed> {
         let icmp = Icmpv4Packet::new_checked(body)?;
@@ -43,19 +69,20 @@ impl Stack {
         }
         match icmp.msg_type() {
             Icmpv4Message::EchoRequest => self.send_icmp(now, from, Icmpv4Message::EchoReply, 0, body),
-            Icmpv4Message::DstUnreachable => self.receive_unreachable(now, icmp.msg_code().into(), body)?,
+            Icmpv4Message::DstUnreachable | Icmpv4Message::TimeExceeded | Icmpv4Message::ParamProblem => {
+                let notice =
+                    Notice { from: from.into(), kind: icmp.msg_type().into(), code: icmp.msg_code() };
+                self.receive_error(now, notice, body)?;
+            }
             _ => {}
         }
         Ok(())
     }
 
-    fn receive_unreachable(
-        &mut self,
-        now: Moment,
-        reason: Unreachable,
-        body: &[u8],
-    ) -> Result<(), Malformed> {
-        let ([.., mtu_high, mtu_low], quote) = body.split_first_chunk::<ICMP_HEADER>().ok_or(Malformed)?;
+    fn receive_error(&mut self, now: Moment, notice: Notice, body: &[u8]) -> Result<(), Malformed> {
+        let (&[.., pointer, _, mtu_high, mtu_low], quote) =
+            body.split_first_chunk::<ICMP_HEADER>().ok_or(Malformed)?;
+        let mtu = u16::from_be_bytes([mtu_high, mtu_low]);
         let ip = Ipv4Packet::new_unchecked(quote.get(..IP_HEADER).ok_or(Malformed)?);
         let transport = quote.get(ip.header_len().into()..).and_then(<[u8]>::first_chunk::<QUOTED>);
         let [from_high, from_low, to_high, to_low, seq @ ..] = *transport.ok_or(Malformed)?;
@@ -66,21 +93,31 @@ impl Stack {
         if route.is_internal() {
             return Err(Malformed);
         }
-        // Linux tells of other reasons only with `IP_RECVERR`, which resolvers set.
-        let is_for_a_resolver = route.peer.port() == 53 && reason != Unreachable::FragRequired;
-        if ip.next_header() == IpProtocol::Udp
-            && (reason == Unreachable::PortUnreachable || is_for_a_resolver)
-        {
-            self.refuse_datagram(route);
-        }
-        let Some(&id) = self.routes.get(&route).filter(|_| ip.next_header() == IpProtocol::Tcp) else {
+        let (error, is_hard) = meaning(notice);
+        if ip.next_header() == IpProtocol::Udp {
+            let detail = match error {
+                Error::MessageTooLong => mtu.into(),
+                Error::Protocol => pointer.into(),
+                _ => 0,
+            };
+            let quote = quote[usize::from(ip.header_len()) + UDP_HEADER..].to_vec();
+            self.receive_complaint(
+                now,
+                route,
+                Complaint { error, notice: Some(notice), detail, to: route.peer, quote },
+                is_hard,
+            );
             return Ok(());
-        };
+        }
+        let is_for_tcp = ip.next_header() == IpProtocol::Tcp
+            && Icmpv4Message::from(notice.kind) == Icmpv4Message::DstUnreachable;
+        let Some(&id) = self.routes.get(&route).filter(|_| is_for_tcp) else { return Ok(()) };
+        let reason = Unreachable::from(notice.code);
         self.drive(id, now, |stream, _| match reason {
             _ if !stream.connection.is_unacknowledged(u32::from_be_bytes(seq)) => {}
             Unreachable::FragRequired => {
                 // An old router names no size (RFC 1191, 5). Nothing that we send may be fragmented.
-                let mtu = Some(u16::from_be_bytes([*mtu_high, *mtu_low])).filter(|mtu| *mtu > 0);
+                let mtu = Some(mtu).filter(|mtu| *mtu > 0);
                 stream.shrink_segments(mtu.unwrap_or(LEAST_MTU).saturating_sub(HEADERS).max(LEAST_SEGMENT));
             }
             // An open connection outlasts a passing fault in the network (RFC 5927).
@@ -90,6 +127,20 @@ impl Stack {
             _ => stream.ending = Some(Ending::Abandoned(Error::HostUnreachable)),
         });
         Ok(())
+    }
+
+    fn receive_complaint(&mut self, now: Moment, route: Route, complaint: Complaint, is_hard: bool) {
+        if complaint.error == Error::MessageTooLong {
+            // Only a datagram that forbade splitting can have drawn it.
+            let forbids_splitting =
+                |id| matches!(self.ip_options(id).oversize, Oversize::Probes | Oversize::RefusedByPath);
+            if !self.receiver(Protocol::Udp, route).is_some_and(forbids_splitting) {
+                return;
+            }
+            self.learn_path_mtu(now, route.peer.ip(), complaint.detail as u16);
+        }
+        // Linux would itself know that it has no way to a name server, and refuse the query.
+        self.complain(route, complaint, is_hard || route.peer.port() == 53);
     }
 
     /// `datagram` starts with its UDP header.

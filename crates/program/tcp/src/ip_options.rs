@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smoltcp::wire::{IpProtocol, Ipv4Packet};
 use state::Moment;
 
-use crate::{SocketId, Stack};
+use crate::{Oversize, SocketId, Stack};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Link {
@@ -40,6 +40,13 @@ pub struct IpOptions {
     pub hears_all_groups: bool,
     pub multicast_link: Option<Link>,
     pub multicast_loops: bool,
+    /// `IP_RECVERR` and `IPV6_RECVERR`. The caller saves these three, and sets them again after loading.
+    #[serde(skip)]
+    pub queues_v4_errors: bool,
+    #[serde(skip)]
+    pub queues_v6_errors: bool,
+    #[serde(skip)]
+    pub oversize: Oversize,
 }
 
 static USUAL: IpOptions = IpOptions {
@@ -54,13 +61,16 @@ static USUAL: IpOptions = IpOptions {
     hears_all_groups: true,
     multicast_link: None,
     multicast_loops: true,
+    queues_v4_errors: false,
+    queues_v6_errors: false,
+    oversize: Oversize::Split,
 };
 
 /// What a socket has chosen for the IP headers of its packets.
 #[derive(Clone, Copy)]
 pub(crate) struct Marking {
-    hop_limit: u8,
-    class: u8,
+    pub hop_limit: u8,
+    pub class: u8,
 }
 
 impl Marking {
@@ -105,6 +115,9 @@ impl Stack {
             self.presume_arrivals(now, id);
         }
         options.notes_arrivals |= has_noted;
+        if !options.queues_v4_errors && !options.queues_v6_errors {
+            self.saved.complaints.clear(id);
+        }
         if options == USUAL {
             self.saved.ip_options.remove(&id);
         } else {

@@ -11,7 +11,7 @@
 //!
 //! Left out on purpose: timestamps (a clock that a peer checks is one more thing that could go
 //! back) and Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast
-//! beyond this stack, and IPv6 other than `::1` and IPv4-mapped addresses.
+//! beyond this stack, and IPv6 other than `::1`, a link-local address and IPv4-mapped addresses.
 
 #![forbid(unsafe_code)]
 
@@ -20,6 +20,7 @@ mod arrivals;
 mod buffers;
 mod callers;
 mod calls;
+mod complaints;
 mod connection;
 mod cookies;
 mod error;
@@ -32,6 +33,7 @@ mod network;
 mod opening;
 mod options;
 mod packet;
+mod path_mtus;
 mod ports;
 mod provenance;
 mod socket;
@@ -42,10 +44,14 @@ mod udp;
 
 pub use arrivals::Arrival;
 pub use callers::Caller;
+pub use complaints::{Complaint, Notice};
 pub use connection::{Absentee, Statistics};
 pub use error::{Error, Result};
 pub use ip_options::{IpOptions, Link};
 pub use network::{Counters, Mark};
 pub use options::{GROWING_BUFFER, MAX_BUFFER, Options};
+pub use path_mtus::Oversize;
+pub use ports::LINK_LOCAL;
 pub use socket::{Family, Info, Protocol, Ready, Received, SocketId, State};
 pub use stack::{Config, Stack};
+pub use udp::Header;

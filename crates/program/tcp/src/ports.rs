@@ -12,6 +12,8 @@ use crate::packet::Route;
 use crate::socket::{Role, Socket};
 use crate::{Error, Link, Protocol, Result, SocketId, Stack};
 
+/// The IPv6 address of the link to the outside. Nothing that is sent from it leaves this stack, so all may have the same.
+pub const LINK_LOCAL: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0xff, 0xfe00, 1);
 const EPHEMERAL: Range<u16> = 32768..61000;
 
 /// Whether two sockets can't have the same port (socket(7), on `SO_REUSEADDR` and `SO_REUSEPORT`).
@@ -40,7 +42,7 @@ impl Stack {
         if socket.local.port() != 0 || (ip.is_ipv4() && socket.is_v6_only()) {
             return Err(Error::Invalid);
         }
-        let is_own = ip.is_unspecified() || ip.is_loopback() || ip == self.address();
+        let is_own = ip.is_unspecified() || self.owns(ip);
         if !is_own && !is_for_many(ip) && !self.ip_options(id).binds_freely {
             return Err(Error::AddressNotAvailable);
         }
@@ -154,13 +156,27 @@ impl Stack {
         equals.nth((FxBuildHasher.hash_one(route.peer) >> 32) as usize % count)
     }
 
+    fn owns(&self, ip: IpAddr) -> bool {
+        let has_outside = !self.address().is_loopback() && !self.address().is_unspecified();
+        ip.is_loopback() || ip == self.address() || ip == LINK_LOCAL && has_outside
+    }
+
     /// The address that an unbound socket has for a peer.
     pub(crate) fn own_address_for(&self, peer: IpAddr) -> IpAddr {
-        if peer.is_loopback() { loopback_like(peer) } else { self.address().into() }
+        match peer {
+            _ if peer.is_loopback() => loopback_like(peer),
+            IpAddr::V4(_) => self.address().into(),
+            IpAddr::V6(_) => LINK_LOCAL.into(),
+        }
     }
 
     /// The route that a socket takes to an address which the program gave. Its port may still be zero.
     pub(crate) fn route_to(&self, id: SocketId, to: SocketAddr) -> Result<Route> {
+        self.route_from(id, None, to)
+    }
+
+    /// The same, from the address that the program has chosen for one datagram, if it has.
+    pub(crate) fn route_from(&self, id: SocketId, chosen: Option<IpAddr>, to: SocketAddr) -> Result<Route> {
         let socket = &self.saved.sockets[id];
         let mut peer = socket.canonical(to)?;
         if peer.ip().is_unspecified() {
@@ -168,21 +184,23 @@ impl Stack {
         }
         let (to, bound) = (peer.ip(), socket.local.ip());
         let stays_here = is_for_many(to) && socket.protocol == Protocol::Udp;
-        let own = match () {
-            () if !bound.is_unspecified() && !is_for_many(bound) => bound,
-            () if stays_here && (to.is_ipv6() || self.link_to_many(id, to) == Link::Loopback) => {
+        let chosen = chosen.map(|it| it.to_canonical()).filter(|it| !it.is_unspecified());
+        let lacks_link = to.is_ipv6() && !self.owns(LINK_LOCAL.into());
+        let own = match chosen {
+            Some(chosen) => chosen,
+            None if !bound.is_unspecified() && !is_for_many(bound) => bound,
+            None if stays_here && (lacks_link || self.link_to_many(id, to) == Link::Loopback) => {
                 loopback_like(to)
             }
-            () => self.own_address_for(to),
+            None => self.own_address_for(to),
         };
-        let reachable = to.is_loopback() || (to.is_ipv4() && !to.is_multicast());
+        let reachable = self.owns(to) || (to.is_ipv4() && !to.is_multicast());
         let reachable = stays_here || reachable && self.may_use(id, Link::of(to));
-        let is_usable =
-            (own.is_loopback() || own == self.address()) && (socket.covers(own) || is_for_many(bound));
+        let is_usable = self.owns(own) && (socket.covers(own) || is_for_many(bound) || chosen.is_some());
         if !reachable || !is_usable || own.is_ipv4() != to.is_ipv4() || own.is_unspecified() {
             return Err(Error::NetworkUnreachable);
         }
-        if own.is_loopback() && !to.is_loopback() && to != self.address() && !stays_here {
+        if own.is_loopback() && !self.owns(to) && !stays_here {
             return Err(Error::Invalid);
         }
         match socket.protocol {

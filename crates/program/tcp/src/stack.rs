@@ -10,6 +10,7 @@ use state::{Deadlines, LoadError, Map, Moment, Queues, RecordSink, RecordSource,
 
 use crate::aborted_calls::AbortedCalls;
 use crate::buffers::Buffers;
+use crate::complaints::{COMPLAINT_BYTES, Complaints};
 use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
 use crate::events::Events;
@@ -17,6 +18,7 @@ use crate::fragments::Fragments;
 use crate::network::Outbox;
 use crate::opening::Backlog;
 use crate::packet::Route;
+use crate::path_mtus::PathMtus;
 use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
@@ -52,6 +54,7 @@ state::saved! {
         histories: Histories,
         pub ip_options: Map<SocketId, IpOptions, 117>,
         pub arrivals: Queues<SocketId, 118>,
+        pub complaints: Complaints,
         pub buffers: Buffers,
         pub time_wait: TimeWait,
         pub cookies: Cookies,
@@ -83,6 +86,7 @@ pub struct Stack {
     /// Connections whose timers wait for a release.
     pub(crate) held: VecDeque<(Mark, SocketId)>,
     pub(crate) fragments: Fragments,
+    pub(crate) path_mtus: PathMtus,
     pub(crate) refusals: crate::icmp::Refusals,
     /// When this machine took over, or was last cut off.
     pub(crate) resumed: Moment,
@@ -135,6 +139,7 @@ impl Stack {
             histories: Map::default(),
             ip_options: Map::default(),
             arrivals: Queues::default(),
+            complaints: Complaints::default(),
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
             cookies: Cookies::default(),
@@ -158,6 +163,7 @@ impl Stack {
             last_mark: Mark(0),
             held: VecDeque::new(),
             fragments: Fragments::default(),
+            path_mtus: PathMtus::default(),
             refusals: Default::default(),
             has_silent_change: false,
             aborted_calls: AbortedCalls::default(),
@@ -197,7 +203,8 @@ impl Stack {
         let saved = &self.saved;
         let sockets = saved.sockets.len() * SOCKET_BYTES + saved.connections.len() * CONNECTION_BYTES;
         let memories = (saved.time_wait.len() + saved.cookies.len()) * MEMORY_BYTES;
-        sockets + memories + saved.buffers.bytes_held() + self.outbox.bytes_held()
+        let complaints = saved.complaints.len() * COMPLAINT_BYTES;
+        sockets + memories + complaints + saved.buffers.bytes_held() + self.outbox.bytes_held()
     }
 
     /// A number that no outsider can predict, and that differs with the inputs.
@@ -250,6 +257,8 @@ impl Stack {
         self.timing.note_end(id, true);
         self.release_port(id);
         self.saved.finished_by_peer.remove(&id);
+        self.saved.complaints.clear(id);
+        self.saved.complaints.take_exact(id);
         if self.saved.ip_options.remove(&id).is_some() {
             self.saved.arrivals.clear(id);
         }

@@ -6,14 +6,26 @@ use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{IpProtocol, UdpPacket, UdpRepr};
 use state::Moment;
 
+use crate::icmp::closed_port;
+use crate::ip_options::Marking;
 use crate::multicast::is_for_many;
-use crate::packet::{Malformed, Route, start_packet};
+use crate::packet::{IP_HEADER, Malformed, Route, start_packet};
 use crate::timing::Intake;
-use crate::{Arrival, Error, Link, Protocol, Ready, Received, Result, SocketId, Stack};
+use crate::{Arrival, Complaint, Error, Link, Oversize, Protocol, Ready, Received, Result, SocketId, Stack};
 
 pub(crate) const LONGEST_DATAGRAM: usize = 65_507;
 /// The datagram's length, then the sender's port and its address as IPv6.
 const QUEUED_HEADER: usize = 2 + 2 + 16;
+
+pub(crate) const UDP_HEADER: usize = 8;
+
+/// What a program may choose for one datagram, in place of its socket's choice.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Header {
+    pub from: Option<IpAddr>,
+    pub hop_limit: Option<u8>,
+    pub class: Option<u8>,
+}
 
 pub(crate) fn as_v6(address: IpAddr) -> Ipv6Addr {
     match address {
@@ -34,13 +46,15 @@ impl Stack {
         Ok(())
     }
 
-    pub(crate) fn send_datagram(
+    pub fn send_datagram(
         &mut self,
         now: Moment,
         id: SocketId,
         bytes: &[u8],
         to: Option<SocketAddr>,
+        header: Header,
     ) -> Result<usize> {
+        self.take_error(id).map_or(Ok(()), Err)?;
         let socket = &self.saved.sockets[id];
         let to = match to {
             Some(to) if to.port() == 0 => return Err(Error::Invalid),
@@ -52,27 +66,50 @@ impl Stack {
         if socket.write_shut {
             return Err(Error::BrokenPipe);
         }
-        let mut route = self.route_to(id, to)?;
+        let mut route = self.route_from(id, header.from, to)?;
         route.local.set_port(self.ensure_port(id).ok_or(Error::WouldBlock)?);
         let (to, options) = (route.peer.ip(), self.ip_options(id));
         let link = if is_for_many(to) { self.link_to_many(id, to) } else { Link::of(to) };
         let hop_limit = if to.is_multicast() { options.multicast_hop_limit } else { options.hop_limit };
-        let arrival = Arrival { at: now, to, link, hop_limit, class: options.class };
+        let (hop_limit, class) =
+            (header.hop_limit.unwrap_or(hop_limit), header.class.unwrap_or(options.class));
+        let arrival = Arrival { at: now, to, link, hop_limit, class };
         if is_for_many(to) {
             let comes_back = options.multicast_loops || link == Link::Loopback || !to.is_multicast();
             for receiver in self.audience(route.reversed(), link).into_iter().filter(|_| comes_back) {
                 self.queue_datagram(receiver, route.local, arrival, bytes);
             }
         } else if !route.is_internal() {
-            self.send_udp_packet(now, id, route, bytes);
+            self.send_udp_packet(now, id, route, Marking { hop_limit, class }, bytes)?;
             self.timing.note_write(id, Some(route.peer));
         } else if !self.deliver_datagram(route.reversed(), arrival, bytes) {
-            self.refuse_datagram(route);
+            self.complain(route, closed_port(route.peer, bytes), true);
         }
         Ok(bytes.len())
     }
 
-    fn send_udp_packet(&mut self, now: Moment, id: SocketId, route: Route, bytes: &[u8]) {
+    fn send_udp_packet(
+        &mut self,
+        now: Moment,
+        id: SocketId,
+        route: Route,
+        marking: Marking,
+        bytes: &[u8],
+    ) -> Result<()> {
+        let oversize = self.ip_options(id).oversize;
+        let mtu = if oversize == Oversize::RefusedByPath {
+            self.path_mtu(now, route.peer.ip())
+        } else {
+            self.mtu()
+        };
+        if oversize != Oversize::Split && IP_HEADER + UDP_HEADER + bytes.len() > mtu.into() {
+            let (error, detail) = (Error::MessageTooLong, mtu.into());
+            self.queue_complaint(
+                id,
+                Complaint { error, notice: None, detail, to: route.peer, quote: Vec::new() },
+            );
+            return Err(error);
+        }
         let (from, to) = route.ipv4();
         let udp = UdpRepr { src_port: route.local.port(), dst_port: route.peer.port() };
         let mut packet = Vec::new();
@@ -87,8 +124,12 @@ impl Stack {
             fill,
             &checksums,
         );
-        self.marking(id).apply(&mut packet);
-        self.send_in_fragments(now, packet);
+        marking.apply(&mut packet);
+        match oversize {
+            Oversize::Split | Oversize::RefusedByLink => self.send_in_fragments(now, packet),
+            Oversize::Probes | Oversize::RefusedByPath => self.outbox.push_packet(packet),
+        }
+        Ok(())
     }
 
     pub(crate) fn receive_udp(
@@ -146,16 +187,6 @@ impl Stack {
             self.saved.buffers.incoming(id).peek(QUEUED_HEADER, &mut bytes);
             self.saved.buffers.consume_incoming(id, QUEUED_HEADER + length);
             self.push_datagram(id, (if sender == old { new } else { sender }, from.port()).into(), &bytes);
-        }
-    }
-
-    /// Nothing listens at the far end of a route. Only a connected socket is told.
-    pub(crate) fn refuse_datagram(&mut self, route: Route) {
-        if let Some(id) =
-            self.receiver(Protocol::Udp, route).filter(|id| self.saved.sockets[*id].peer.is_some())
-        {
-            self.saved.sockets[id].error = Some(Error::ConnectionRefused);
-            self.notify(id, Ready::ERROR);
         }
     }
 

@@ -7,7 +7,7 @@ use super::socket::{LONGEST_NAME, read_name, write_name};
 use super::{Argument, calls};
 use crate::call::{Call, Outcome, Stop, require};
 use crate::file::{Buffer, Fd};
-use crate::net::control::{self, Delivery, Requests};
+use crate::net::control::{self, Delivery};
 use crate::net::{Envelope, Flags, Received};
 
 calls![
@@ -88,8 +88,8 @@ fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let mut envelope = Envelope { name: read_name(cx, header.name, name_len)?, ..Envelope::default() };
     require(header.control_len <= LONGEST_CONTROL, Errno::ENOBUFS)?;
     let control = cx.once(|cx| cx.read_array(header.control.cast(), header.control_len))?;
-    let Requests { passed, segment } = control::parse(cx, &control, &mut envelope)?;
-    cx.keeping(&passed, |cx| socket.send_segments(cx, &mut buffer, envelope, flags, segment.into()))
+    let requests = control::parse(cx, &control, &mut envelope)?;
+    cx.keeping(&requests.passed, |cx| socket.send_as(cx, &mut buffer, envelope, flags, &requests))
 }
 
 /// With `MSG_TRUNC`, a datagram's whole length.
@@ -124,7 +124,7 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let is_truncated = received.length > received.copied;
     let control = Delivery::new(cx, socket, received, room, flags);
 
-    let mut report = flags & (Flags::CLOSE_ON_EXEC | Flags::OUT_OF_BAND);
+    let mut report = flags & (Flags::CLOSE_ON_EXEC | Flags::OUT_OF_BAND | Flags::ERROR_QUEUE);
     report.set(Flags::TRUNCATED, is_truncated);
     report.set(Flags::CONTROL_TRUNCATED, control.truncated);
     cx.write_bytes(header.control, &control.bytes)?;

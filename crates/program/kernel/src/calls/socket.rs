@@ -13,7 +13,7 @@ use crate::file::{Body, Fd, OpenFlags};
 use crate::net::{Inet, Kind, Name, Netlink, Socket, Unix, options};
 
 calls![
-    socket: "only unix, TCP, UDP, and netlink for routes and for unfiltered lists of sockets; IPv6 reaches only ::1 and IPv4-mapped addresses",
+    socket: "only unix, TCP, UDP, and netlink for routes and for unfiltered lists of sockets; IPv6 reaches only its own addresses and IPv4-mapped ones",
     socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
     getsockopt: "TCP_INFO ends with the bytes received",
     setsockopt: "hints about routing and packets are only remembered; multicast stays within the service; no filters",

@@ -1,10 +1,10 @@
 //! Control messages: the descriptors and credentials that travel beside data. See cmsg(3).
 
 use abi::{Dialect, Errno};
-use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
+use linux_raw_sys::net::*;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::segments::UDP_SEGMENT;
+use super::datagrams::UDP_SEGMENT;
 use super::transport::{Envelope, Flags, OptionName, PeerCredentials, Received};
 use super::{OpenSocket, packet_reports};
 use crate::call::{Call, require};
@@ -33,7 +33,8 @@ pub(crate) struct Requests {
     /// The descriptors of the envelope's files.
     pub passed: Vec<Fd>,
     /// The length of the UDP datagrams that the message is to be cut into, unless it is zero.
-    pub segment: u16,
+    pub segment: Option<u16>,
+    pub header: tcp::Header,
 }
 
 /// Adds what a sender's control messages say to an envelope. It takes no references to the files.
@@ -52,12 +53,29 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
             }
             (SOL_SOCKET, SCM_CREDENTIALS) => envelope.credentials = Some(claimed_credentials(cx, data)?),
             (SOL_SOCKET, _) => return Err(Errno::EINVAL),
-            UDP_SEGMENT => requests.segment = u16::read_from_bytes(data).map_err(|_| Errno::EINVAL)?,
+            UDP_SEGMENT => requests.segment = Some(u16::read_from_bytes(data).map_err(|_| Errno::EINVAL)?),
+            (SOL_IP, IP_PKTINFO) => {
+                let [_, from, _] = <[[u8; 4]; 3]>::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
+                requests.header.from = Some(from.into());
+            }
+            (SOL_IPV6, IPV6_PKTINFO | IPV6_2292PKTINFO) => {
+                requests.header.from = Some((*data.first_chunk::<16>().ok_or(Errno::EINVAL)?).into());
+            }
+            (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_HOPLIMIT | IPV6_2292HOPLIMIT) => {
+                requests.header.hop_limit = byte_in(data)?
+            }
+            (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS) => requests.header.class = byte_in(data)?,
             _ => {}
         }
         bytes = bytes.get(header.len.next_multiple_of(cx.dialect.word_size())..).unwrap_or_default();
     }
     Ok(requests)
+}
+
+/// A byte, or an integer that fits in one, or -1 for the socket's own.
+fn byte_in(data: &[u8]) -> Result<Option<u8>, Errno> {
+    let value = if let [byte] = data { (*byte).into() } else { super::options::integer(data)? };
+    (value != -1).then(|| value.try_into().map_err(|_| Errno::EINVAL)).transpose()
 }
 
 fn claimed_credentials(cx: &Call, data: &[u8]) -> Result<PeerCredentials, Errno> {
@@ -80,12 +98,15 @@ pub(crate) struct Delivery {
 impl Delivery {
     /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
     pub fn new(cx: &mut Call, open: OpenSocket, received: Received, room: usize, flags: Flags) -> Delivery {
-        let Received { envelope, arrival, queued_at, .. } = received;
+        let Received { envelope, arrival, queued_at, complaint, .. } = received;
         let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room, dialect: cx.dialect };
         let times = packet_reports::times(cx, open, queued_at.or(arrival.map(|it| it.at)));
         for (name, data) in
             [times, packet_reports::for_datagram(cx, open, arrival)].into_iter().flatten().flatten()
         {
+            delivery.add(name, &data);
+        }
+        if let Some((name, data)) = complaint.map(|it| packet_reports::for_complaint(&it)) {
             delivery.add(name, &data);
         }
         if let Some(credentials) = envelope.credentials {

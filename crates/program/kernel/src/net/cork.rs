@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use state::Weight;
 
 use super::transport::OptionName;
-use super::{Envelope, Flags, Name, OpenSocket, Socket};
+use super::{Envelope, Flags, Name, OpenSocket};
 use crate::call::{Call, Outcome, require};
 use crate::file::Buffer;
 
@@ -29,8 +29,7 @@ impl Weight for Corked {
 impl OpenSocket {
     /// Whether what is sent now is only a part of a datagram.
     pub(super) fn is_corked(self, cx: &Call, flags: Flags) -> bool {
-        matches!(self.socket, Socket::Inet(inet) if inet.protocol == tcp::Protocol::Udp)
-            && (self.expects_more(cx, flags) || cx.kernel.net.corked.contains_key(&self.file))
+        self.expects_more(cx, flags) || cx.kernel.net.corked.contains_key(&self.file)
     }
 
     /// As on Linux, an error loses the whole datagram.

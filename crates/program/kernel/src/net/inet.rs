@@ -125,7 +125,35 @@ impl Inet {
         let copied = buffer.put(&mut cx.guest(), &bytes)?;
         let name = datagram.from.map(inet_address::to_name).unwrap_or_default();
         let envelope = Envelope { name, ..Envelope::default() };
-        Ok(Received { copied, length: datagram.length, envelope, arrival: datagram.arrival, queued_at: None })
+        Ok(Received {
+            copied,
+            length: datagram.length,
+            envelope,
+            arrival: datagram.arrival,
+            ..Received::default()
+        })
+    }
+
+    pub(super) fn receive_complaint(&self, cx: &mut Call, buffer: &mut Buffer) -> Result<Received, Errno> {
+        let complaint = cx.kernel.with_stack(|stack| stack.take_complaint(self.id)).ok_or(Errno::EAGAIN)?;
+        let (copied, length) = (buffer.put(&mut cx.guest(), &complaint.quote)?, complaint.quote.len());
+        let envelope = Envelope { name: inet_address::to_name(complaint.to), ..Envelope::default() };
+        Ok(Received { copied, length, envelope, complaint: Some(complaint.into()), ..Received::default() })
+    }
+
+    /// It never waits. With no port left, it fails.
+    pub(super) fn send_datagram(
+        &self,
+        cx: &mut Call,
+        buffer: &mut Buffer,
+        to: &[u8],
+        header: tcp::Header,
+    ) -> Outcome<usize> {
+        let (now, to) =
+            (cx.now(), (!to.is_empty()).then(|| inet_address::destination(self, to)).transpose()?);
+        let sent =
+            self.send_step(cx, buffer, |stack, bytes| stack.send_datagram(now, self.id, bytes, to, header));
+        sent.map_err(|stop| if let Stop::Block(_) = stop { Errno::EAGAIN.into() } else { stop })
     }
 }
 
@@ -202,14 +230,14 @@ impl Transport for Inet {
     }
 
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
-        let is_addressed = self.protocol == Protocol::Udp && !envelope.name.is_empty();
-        let to = is_addressed.then(|| inet_address::destination(self, &envelope.name)).transpose()?;
+        if self.protocol == Protocol::Udp {
+            return self.send_datagram(cx, buffer, &envelope.name, tcp::Header::default());
+        }
         // What goes out is timed from its release.
         let stack = &cx.kernel.net.stack;
-        let is_timed =
-            self.protocol == Protocol::Udp || stack.is_internal(self.id) || stack.options(self.id).cork;
+        let is_timed = stack.is_internal(self.id) || stack.options(self.id).cork;
         let now = if is_timed { cx.now() } else { cx.host.latest_reading() };
-        self.send_step(cx, buffer, |stack, bytes| stack.send(now, self.id, bytes, to))
+        self.send_step(cx, buffer, |stack, bytes| stack.send(now, self.id, bytes, None))
     }
 
     fn send_urgent(&self, cx: &mut Call, buffer: &mut Buffer) -> Outcome<usize> {

@@ -8,8 +8,8 @@ use tcp::{Family, Protocol};
 use zerocopy::big_endian::U16;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::Inet;
 use super::transport::{Name, family_of};
+use super::{Inet, interfaces};
 use crate::call::require;
 
 abi::user_struct! {
@@ -83,5 +83,7 @@ pub(super) fn v4_name(address: Ipv4Addr, port: u16) -> Name {
 
 fn v6_name(address: Ipv6Addr, port: u16) -> Name {
     let name = V6 { family: AF_INET6 as u16, port: port.into(), flow: 0, address: address.octets() };
-    name.as_bytes().iter().copied().chain([0; 4]).collect()
+    let is_on_a_link = address.is_unicast_link_local() || address.segments()[0] & 0xff0f == 0xff02;
+    let scope = if is_on_a_link { interfaces::OUTSIDE } else { 0 };
+    name.as_bytes().iter().copied().chain(scope.to_le_bytes()).collect()
 }

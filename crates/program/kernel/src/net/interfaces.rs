@@ -1,6 +1,6 @@
 //! The interfaces that a program sees, `lo` and `eth0`, and the ioctls of netdevice(7) that describe them.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::ioctl::*;
@@ -19,7 +19,7 @@ const UP: u32 = IFF_UP as u32 | IFF_RUNNING as u32 | IFF_LOWER_UP as u32;
 /// `ARPHRD_ETHER` and `ARPHRD_LOOPBACK`.
 const ETHERNET: u16 = 1;
 const LOOPBACK: u16 = 772;
-const OUTSIDE: u32 = 2;
+pub(super) const OUTSIDE: u32 = 2;
 const SIOCETHTOOL: u32 = 0x8946;
 
 #[derive(Clone, Copy)]
@@ -42,6 +42,11 @@ impl Interface {
 
     pub fn link(&self) -> tcp::Link {
         tcp::Link::of(self.address.into())
+    }
+
+    /// With its prefix's length.
+    pub fn v6_address(&self) -> (Ipv6Addr, u8) {
+        if self.is_loopback() { (Ipv6Addr::LOCALHOST, 128) } else { (tcp::LINK_LOCAL, 64) }
     }
 
     fn netmask(&self) -> Ipv4Addr {

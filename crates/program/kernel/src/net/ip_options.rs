@@ -4,9 +4,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use abi::Errno;
 use linux_raw_sys::net::*;
-use tcp::{Family, IpOptions, Link, Protocol};
+use tcp::{Family, IpOptions, Link, Oversize, Protocol};
 
-use super::options::integer;
+use super::options::{integer, note_ignored};
 use super::transport::OptionName;
 use super::{Inet, inet_address, interfaces};
 use crate::Kernel;
@@ -60,6 +60,20 @@ pub(super) fn apply(
     match option {
         (SOL_SOCKET, SO_BINDTOIFINDEX) => it.link = link_numbered(kernel, value)?,
         (SOL_IP, IP_FREEBIND) | (SOL_IPV6, IPV6_FREEBIND) => it.binds_freely = value != 0,
+        (SOL_IP, IP_TRANSPARENT) | (SOL_IPV6, IPV6_TRANSPARENT) => it.binds_freely |= value != 0,
+        (SOL_IP, IP_UNICAST_IF) | (SOL_IPV6, IPV6_UNICAST_IF) => {
+            link_numbered(kernel, i32::from_be(value)).map_err(|_| Errno::EADDRNOTAVAIL)?;
+        }
+        (SOL_IP, IP_RECVERR) => it.queues_v4_errors = value != 0,
+        (SOL_IPV6, IPV6_RECVERR) => it.queues_v6_errors = value != 0,
+        (SOL_IP, IP_MTU_DISCOVER) => {
+            it.oversize = match value as u32 {
+                IP_PMTUDISC_DO => Oversize::RefusedByPath,
+                IP_PMTUDISC_PROBE => Oversize::Probes,
+                IP_PMTUDISC_INTERFACE => Oversize::RefusedByLink,
+                _ => Oversize::Split,
+            }
+        }
         (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_UNICAST_HOPS) => it.hop_limit = value as u8,
         (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS) => it.class = value as u8,
         (SOL_IP, IP_MULTICAST_TTL) | (SOL_IPV6, IPV6_MULTICAST_HOPS) => it.multicast_hop_limit = value as u8,
@@ -68,7 +82,8 @@ pub(super) fn apply(
         (SOL_IP, IP_MULTICAST_IF) => it.multicast_link = link_with(kernel, value.to_le_bytes().into())?,
         (SOL_IPV6, IPV6_MULTICAST_IF) => it.multicast_link = link_numbered(kernel, value)?,
         (SOL_SOCKET, SO_TIMESTAMP | SO_TIMESTAMPNS)
-        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS)
+        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS | IP_RECVORIGDSTADDR)
+        | (SOL_IPV6, IPV6_2292PKTINFO | IPV6_2292HOPLIMIT | IPV6_RECVORIGDSTADDR)
         | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS) => {
             it.notes_arrivals |= value != 0
         }
@@ -90,11 +105,21 @@ pub(super) fn set_membership(
             let by_index = link_numbered(cx.kernel, integer_at(value, 8).unwrap_or(0))?;
             (address_at(value, 0)?.into(), if by_index.is_some() { by_index } else { by_address? })
         }
+        (
+            SOL_IP,
+            IP_ADD_SOURCE_MEMBERSHIP | IP_DROP_SOURCE_MEMBERSHIP | IP_BLOCK_SOURCE | IP_UNBLOCK_SOURCE,
+        ) => {
+            address_at(value, 8)?;
+            (
+                address_at(value, 0)?.into(),
+                link_with(cx.kernel, address_at(value, 4)?).map_err(|_| Errno::ENODEV)?,
+            )
+        }
         (SOL_IPV6, IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP) => {
             let group = Ipv6Addr::from(*value.first_chunk::<16>().ok_or(Errno::EINVAL)?);
             (group.to_canonical(), link_numbered(cx.kernel, integer_at(value, 16)?)?)
         }
-        (level @ (SOL_IP | SOL_IPV6), MCAST_JOIN_GROUP | MCAST_LEAVE_GROUP) => {
+        (level @ (SOL_IP | SOL_IPV6), MCAST_JOIN_GROUP..=MCAST_LEAVE_SOURCE_GROUP) => {
             let family = if level == SOL_IP { Family::V4 } else { Family::V6 };
             let group =
                 inet_address::from_name(family, value.get(cx.dialect.word_size()..).unwrap_or_default())?;
@@ -104,13 +129,25 @@ pub(super) fn set_membership(
     };
     require(socket.protocol == Protocol::Udp, Errno::EPROTO)?;
     require(group.is_multicast(), Errno::EINVAL)?;
-    let joins = matches!(
-        option,
-        (SOL_IP, IP_ADD_MEMBERSHIP) | (SOL_IPV6, IPV6_ADD_MEMBERSHIP) | (_, MCAST_JOIN_GROUP)
-    );
+    let (joins, names_a_source) = match option {
+        (SOL_IP, IP_ADD_MEMBERSHIP) | (SOL_IPV6, IPV6_ADD_MEMBERSHIP) | (_, MCAST_JOIN_GROUP) => {
+            (true, false)
+        }
+        (SOL_IP, IP_DROP_MEMBERSHIP) | (SOL_IPV6, IPV6_DROP_MEMBERSHIP) | (_, MCAST_LEAVE_GROUP) => {
+            (false, false)
+        }
+        (_, name) => (matches!(name, IP_ADD_SOURCE_MEMBERSHIP | MCAST_JOIN_SOURCE_GROUP), true),
+    };
+    // A group hears only this service's own sockets, and all of those.
+    if names_a_source {
+        note_ignored(cx.kernel, "of a multicast group's sources");
+    }
     change(cx, socket, |_, IpOptions { groups, .. }| {
+        let membership = (group, link.unwrap_or(Link::Outside));
+        if names_a_source && groups.contains(&membership) {
+            return Ok(());
+        }
         if joins {
-            let membership = (group, link.unwrap_or(Link::Outside));
             require(!groups.contains(&membership), Errno::EADDRINUSE)?;
             require(groups.len() < MOST_GROUPS, Errno::ENOBUFS)?;
             groups.push(membership);

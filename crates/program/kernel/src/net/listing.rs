@@ -118,3 +118,12 @@ pub(crate) fn statistics(kernel: &Kernel) -> String {
          Udp: InDatagrams NoPorts InErrors OutDatagrams\nUdp: 0 0 0 0\n"
     )
 }
+
+/// `/proc/net/if_inet6`.
+pub(crate) fn v6_addresses(kernel: &Kernel) -> String {
+    let line = |it: interfaces::Interface| {
+        let ((address, length), scope) = (it.v6_address(), if it.is_loopback() { 0x10 } else { 0x20 });
+        format!("{:032x} {:02x} {length:02x} {scope:02x} 80 {:>8}\n", address.to_bits(), it.index, it.name)
+    };
+    interfaces::all(kernel).map(line).collect()
+}

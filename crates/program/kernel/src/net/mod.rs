@@ -5,6 +5,7 @@
 
 pub(crate) mod control;
 mod cork;
+mod datagrams;
 mod diagnostics;
 mod garbage;
 mod held_closes;
@@ -19,7 +20,6 @@ mod netlink;
 mod numeric_options;
 pub(crate) mod options;
 mod packet_reports;
-mod segments;
 mod socket;
 mod tcp_info;
 mod transport;

@@ -1,7 +1,7 @@
 //! `NETLINK_ROUTE` sockets, which describe interfaces, addresses and routes. Only a MAC address can be changed.
 //! Those of `NETLINK_SOCK_DIAG` give [lists of sockets](diagnostics) in the same way.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::Ipv4Addr;
 
 use abi::Errno;
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC, SO_PROTOCOL, SOL_SOCKET};
@@ -114,8 +114,11 @@ fn describe_link(it: Interface) -> Vec<u8> {
 }
 
 fn describe_address(it: Interface, family: u32, address: &[u8], prefix_length: u8) -> Vec<u8> {
-    let scope =
-        if it.is_loopback() { rt_scope_t::RT_SCOPE_HOST } else { rt_scope_t::RT_SCOPE_UNIVERSE } as u8;
+    let scope = match family {
+        _ if it.is_loopback() => rt_scope_t::RT_SCOPE_HOST,
+        AF_INET6 => rt_scope_t::RT_SCOPE_LINK,
+        _ => rt_scope_t::RT_SCOPE_UNIVERSE,
+    } as u8;
     let message = AddressMessage {
         family: family as u8,
         prefix_length,
@@ -154,8 +157,7 @@ fn list(kernel: &Kernel, request: u16, family: u32) -> Option<(u16, Vec<Vec<u8>>
     } else if request == RTM_GETADDR as u16 {
         let v4 = all(AF_INET).map(|it| describe_address(it, AF_INET, &it.address.octets(), it.prefix_length));
         let v6 = all(AF_INET6)
-            .take(1)
-            .map(|it| describe_address(it, AF_INET6, &Ipv6Addr::LOCALHOST.octets(), 128));
+            .map(|it| describe_address(it, AF_INET6, &it.v6_address().0.octets(), it.v6_address().1));
         Some((RTM_NEWADDR as u16, v4.chain(v6).collect()))
     } else if request == RTM_GETROUTE as u16 {
         Some((

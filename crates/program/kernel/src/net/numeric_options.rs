@@ -4,11 +4,16 @@ use abi::Errno;
 use linux_raw_sys::net::*;
 use linux_raw_sys::netlink::{NETLINK_CAP_ACK, NETLINK_EXT_ACK};
 
-use self::Values::{Any, Byte, Switch};
-use super::cork::UDP_CORK;
+use self::Values::{Any, Byte, Switch, UpTo};
+use super::cork::{SOL_UDP, UDP_CORK};
+use super::datagrams::UDP_SEGMENT;
 use super::options::DEFAULT_BUFFER;
 use super::transport::OptionName;
 use crate::call::require;
+
+const UDP_NO_CHECK6_TX: u32 = 101;
+const UDP_NO_CHECK6_RX: u32 = 102;
+const UDP_GRO: u32 = 104;
 
 /// What an option may be, and is at first.
 #[derive(Clone, Copy)]
@@ -16,6 +21,8 @@ pub(super) enum Values {
     Switch(bool),
     /// Or -1, for the default.
     Byte(u8),
+    /// The most, and the first.
+    UpTo(i32, i32),
     Any(i32),
 }
 
@@ -29,7 +36,21 @@ impl Values {
             | (SOL_SOCKET, SO_OOBINLINE | SO_NO_CHECK | SO_PASSCRED | SO_PASSSEC | SO_LINGER)
             | (SOL_SOCKET, SO_TIMESTAMP | SO_TIMESTAMPNS)
             | (SOL_IP, IP_RECVERR | IP_PKTINFO | IP_RECVTOS | IP_RECVTTL | IP_RECVOPTS | IP_RETOPTS)
-            | (SOL_IP, IP_FREEBIND | IP_BIND_ADDRESS_NO_PORT)
+            | (SOL_IP, IP_FREEBIND | IP_BIND_ADDRESS_NO_PORT | IP_TRANSPARENT | IP_RECVORIGDSTADDR)
+            | (SOL_IP, IP_PASSSEC | IP_CHECKSUM | IP_RECVFRAGSIZE)
+            | (
+                SOL_IPV6,
+                IPV6_2292PKTINFO | IPV6_2292HOPLIMIT | IPV6_2292HOPOPTS | IPV6_2292DSTOPTS | IPV6_2292RTHDR,
+            )
+            | (
+                SOL_IPV6,
+                IPV6_RECVHOPOPTS | IPV6_RECVRTHDR | IPV6_RECVDSTOPTS | IPV6_RECVPATHMTU | IPV6_FLOWINFO,
+            )
+            | (
+                SOL_IPV6,
+                IPV6_TRANSPARENT | IPV6_RECVORIGDSTADDR | IPV6_RECVFRAGSIZE | IPV6_ROUTER_ALERT_ISOLATE,
+            )
+            | (SOL_UDP, UDP_NO_CHECK6_TX | UDP_NO_CHECK6_RX | UDP_GRO)
             | (SOL_IPV6, IPV6_RECVERR | IPV6_RECVPKTINFO | IPV6_RECVTCLASS | IPV6_RECVHOPLIMIT)
             | (SOL_IPV6, IPV6_FREEBIND | IPV6_DONTFRAG | IPV6_FLOWINFO_SEND)
             | (SOL_TCP, TCP_FASTOPEN_CONNECT | TCP_THIN_LINEAR_TIMEOUTS | TCP_THIN_DUPACK)
@@ -42,10 +63,13 @@ impl Values {
             (SOL_IP, IP_MULTICAST_TTL) | (SOL_IPV6, IPV6_MULTICAST_HOPS) => Byte(1),
             (SOL_IP, IP_MINTTL) | (SOL_IPV6, IPV6_TCLASS | IPV6_MINHOPCOUNT) => Byte(0),
             (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_BINDTOIFINDEX)
-            | (SOL_IP, IP_TOS | IP_MULTICAST_IF)
-            | (SOL_IPV6, IPV6_MULTICAST_IF | IPV6_MTU | IPV6_ADDR_PREFERENCES)
+            | (SOL_IP, IP_TOS | IP_MULTICAST_IF | IP_UNICAST_IF | IP_LOCAL_PORT_RANGE)
+            | (SOL_IPV6, IPV6_MULTICAST_IF | IPV6_UNICAST_IF | IPV6_MTU | IPV6_ADDR_PREFERENCES)
             | (SOL_TCP, TCP_WINDOW_CLAMP | TCP_NOTSENT_LOWAT | TCP_FASTOPEN) => Any(0),
-            (SOL_SOCKET, SO_RCVLOWAT) | (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => Any(1),
+            (SOL_SOCKET, SO_RCVLOWAT) => Any(1),
+            (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => UpTo(IP_PMTUDISC_OMIT as i32, 1),
+            (SOL_IP, IP_RECVERR_RFC4884) | (SOL_IPV6, IPV6_RECVERR_RFC4884) => UpTo(1, 0),
+            UDP_SEGMENT => UpTo(u16::MAX.into(), 0),
             (SOL_SOCKET, SO_INCOMING_CPU | SO_MAX_PACING_RATE) => Any(-1),
             (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => Any(DEFAULT_BUFFER as i32),
             (SOL_TCP, TCP_SYNCNT) => Any(6),
@@ -58,7 +82,7 @@ impl Values {
         match self {
             Switch(is_on) => is_on.into(),
             Byte(value) => value.into(),
-            Any(value) => value,
+            UpTo(_, value) | Any(value) => value,
         }
     }
 
@@ -68,6 +92,7 @@ impl Values {
             Switch(_) => Ok((value != 0).into()),
             Byte(_) if value == -1 => Ok(self.initial()),
             Byte(_) => require((0..=255).contains(&value), Errno::EINVAL).map(|()| value),
+            UpTo(most, _) => require((0..=most).contains(&value), Errno::EINVAL).map(|()| value),
             Any(_) => Ok(value),
         }
     }
@@ -82,6 +107,11 @@ pub(super) fn name_if_ignored(option: OptionName) -> Option<&'static str> {
         (SOL_IP, IP_MINTTL) => "IP_MINTTL",
         (SOL_IPV6, IPV6_MINHOPCOUNT) => "IPV6_MINHOPCOUNT",
         (SOL_IP, IP_RECVOPTS | IP_RETOPTS) => "IP_RECVOPTS",
+        (SOL_IP, IP_TRANSPARENT) | (SOL_IPV6, IPV6_TRANSPARENT) => "IP_TRANSPARENT",
+        (SOL_IP, IP_UNICAST_IF) | (SOL_IPV6, IPV6_UNICAST_IF) => "IP_UNICAST_IF",
+        (SOL_IP, IP_LOCAL_PORT_RANGE) => "IP_LOCAL_PORT_RANGE",
+        (SOL_IP, IP_CHECKSUM) => "IP_CHECKSUM",
+        (SOL_IP, IP_RECVFRAGSIZE) => "IP_RECVFRAGSIZE",
         (SOL_TCP, TCP_SYNCNT) => "TCP_SYNCNT",
         (SOL_TCP, TCP_LINGER2) => "TCP_LINGER2",
         (SOL_TCP, TCP_WINDOW_CLAMP) => "TCP_WINDOW_CLAMP",

@@ -56,6 +56,10 @@ impl Settings {
         self.remembered.get(&option).is_some_and(|&value| value != 0)
     }
 
+    pub fn number(&self, option: OptionName) -> Option<i32> {
+        self.remembered.get(&option).copied()
+    }
+
     pub fn timeout(&self, way: Ready) -> Option<Duration> {
         if way == Ready::READ { self.receive_timeout } else { self.send_timeout }
     }
@@ -144,7 +148,11 @@ fn get_common(cx: &Call, open: OpenSocket, option: OptionName) -> Result<Vec<u8>
             let bound = interfaces::all(kernel).find(|it| index == Some(&(it.index as i32)));
             return Ok(bound.map_or(Vec::new(), |it| [it.name.as_bytes(), &[0]].concat()));
         }
-        (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
+        (SOL_IP, IP_OPTIONS) | (SOL_IPV6, IPV6_HOPOPTS | IPV6_RTHDRDSTOPTS | IPV6_RTHDR | IPV6_DSTOPTS) => {
+            return Ok(Vec::new());
+        }
+        (SOL_IP, IP_HDRINCL | IP_NODEFRAG | IP_ROUTER_ALERT | IP_PROTOCOL)
+        | (SOL_IPV6, IPV6_ROUTER_ALERT) => 0,
         (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => return Err(Errno::ENOTCONN),
         (SOL_SOCKET, SO_TYPE) => open.socket.kind() as i32,
         (SOL_SOCKET, SO_DOMAIN) => open.socket.family_and_protocol().0 as i32,
@@ -171,7 +179,7 @@ pub(crate) fn set(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[
     outcome.inspect_err(|&errno| note_if_unknown(cx.kernel, "setsockopt", option, errno))
 }
 
-/// State of version 1 has the options of its UDP sockets only as numbers, of which the stack knows nothing.
+/// The stack saves only some options of a UDP socket, and in state of version 1 none.
 pub(super) fn apply_remembered(kernel: &mut Kernel, now: Moment) {
     let changes = kernel.net.settings.iter().filter_map(|(file, settings)| {
         let Body::Socket(Socket::Inet(socket)) = kernel.files.open.get(file)?.body else { return None };
@@ -221,7 +229,18 @@ fn set_common(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[u8])
         (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => settings.receive_timeout = timeout(cx, value)?,
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout = timeout(cx, value)?,
         (SOL_SOCKET, SO_BSDCOMPAT) => return integer(value).map(drop),
-        (SOL_IP, IP_OPTIONS) if value.is_empty() => return Ok(()),
+        (SOL_IP, IP_OPTIONS) | (SOL_IPV6, IPV6_HOPOPTS | IPV6_RTHDRDSTOPTS | IPV6_RTHDR | IPV6_DSTOPTS)
+            if value.is_empty() =>
+        {
+            return Ok(());
+        }
+        (SOL_IPV6, IPV6_PKTINFO) => {
+            let wish = value.first_chunk::<20>().ok_or(Errno::EINVAL)?;
+            if *wish != [0; 20] {
+                note_ignored(cx.kernel, "IPV6_PKTINFO");
+            }
+            return Ok(());
+        }
         _ => {
             let (option, value) = as_number(cx.kernel, option, value)?;
             if let Socket::Inet(socket) = open.socket {

@@ -8,6 +8,7 @@ use linux_raw_sys::ioctl::*;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use super::control::Requests;
 use super::packet_reports::last_arrival;
 use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
 use super::{Inet, Netlink, Unix, interfaces, options};
@@ -87,8 +88,8 @@ impl OpenSocket {
 
     pub fn send(self, cx: &mut Call, buffer: &mut Buffer, envelope: Envelope, flags: Flags) -> Outcome {
         require(!flags.contains(Flags::FAST_OPEN), Errno::EOPNOTSUPP)?;
-        if self.is_corked(cx, flags) {
-            return self.send_part(cx, buffer, envelope.name, flags);
+        if self.as_udp().is_some() {
+            return self.send_as(cx, buffer, envelope, flags, &Requests::default());
         }
         let (mut sent, mut envelope) = (cx.progress.done, envelope);
         buffer.skip(sent as usize);
@@ -129,7 +130,9 @@ impl OpenSocket {
 
     pub fn receive(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
         let is_stream = self.socket.kind() == Kind::Stream;
-        require(!flags.contains(Flags::ERROR_QUEUE), Errno::EAGAIN)?;
+        if flags.contains(Flags::ERROR_QUEUE) {
+            return Ok(self.as_udp().ok_or(Errno::EAGAIN)?.receive_complaint(cx, buffer)?);
+        }
         if flags.contains(Flags::OUT_OF_BAND) {
             let byte = self.socket.receive_urgent(cx, flags.contains(Flags::PEEK))?;
             let copied = buffer.put(&mut cx.guest(), &[byte])?;
@@ -258,7 +261,10 @@ impl OpenSocket {
 
     /// An error is given only once. So a call that has moved bytes, and must report those, leaves it for the next.
     fn has_error(self, kernel: &Kernel) -> bool {
-        (*self.socket).readiness(kernel).contains(Ready::ERROR)
+        match self.socket {
+            Socket::Inet(inet) => kernel.net.stack.has_error(inet.id),
+            socket => (*socket).readiness(kernel).contains(Ready::ERROR),
+        }
     }
 
     /// Whether receiving would take the error.

@@ -74,6 +74,8 @@ pub(crate) struct Received {
     /// The receiver owns a reference to each of its files.
     pub envelope: Envelope,
     pub arrival: Option<tcp::Arrival>,
+    /// What it is about, if it comes from the queue of errors.
+    pub complaint: Option<Box<tcp::Complaint>>,
     /// When a unix socket got it, if that has asked.
     pub queued_at: Option<state::Moment>,
 }

@@ -75,7 +75,11 @@ impl Stack {
     pub fn statistics(&self, now: Moment, id: SocketId) -> Statistics {
         let socket = &self.saved.sockets[id];
         let route = socket.peer.map(|peer| crate::packet::Route { local: socket.local, peer });
-        let link_mtu = route.map_or(0, |route| if route.is_internal() { u16::MAX } else { self.mtu() });
+        let link_mtu =
+            route.map_or(
+                0,
+                |route| if route.is_internal() { u16::MAX } else { self.path_mtu(now, route.peer.ip()) },
+            );
         let Some((connection, unsaved)) = self.saved.connections.get(&id).zip(self.unsaved.get(&id)) else {
             let waiting = self.backlogs.get(&id).map_or(0, |backlog| backlog.ready_count() as u32);
             let queue =

@@ -223,3 +223,19 @@ fn a_ping_is_answered_unless_it_claims_to_come_from_inside() {
     assert_eq!(replies, [(Icmpv4Message::EchoReply.into(), b"name and data".to_vec())]);
     assert_eq!(stack.counters().malformed, 2);
 }
+
+#[test]
+fn the_link_local_address_takes_connections_and_names_its_multicast() {
+    let (stack, own) = (&mut new_stack(SERVICE, 1400), SocketAddr::from((tcp::LINK_LOCAL, 80)));
+    let listener = listen(stack, &own.to_string(), Options::default()).unwrap();
+    let _ = connect(stack, &own.to_string());
+    assert_eq!(stack.accept(listener).unwrap().1.ip(), own.ip());
+
+    let member = stack.open(Protocol::Udp, Family::V6);
+    let groups = vec![(at("[ff02::fb]:0").ip(), tcp::Link::Outside)];
+    stack.set_ip_options(NOW, member, tcp::IpOptions { groups, ..stack.ip_options(member).clone() });
+    stack.bind(member, at("[::]:80")).unwrap();
+    stack.send(NOW, member, b"x", Some(at("[ff02::fb]:80"))).unwrap();
+    assert_eq!(stack.recv(NOW, member, &mut [0]).unwrap().from, Some(own));
+    assert!(!stack.wants_to_transmit());
+}

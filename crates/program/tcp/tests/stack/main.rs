@@ -2,6 +2,7 @@
 
 mod attendance;
 mod calls;
+mod complaints;
 mod floods;
 mod fuzz;
 mod last_words;

@@ -58,7 +58,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/uptime", Computed(|cx| format!("{:.2} 0.00\n", uptime(cx).as_secs_f64()))),
     ("/proc/version", Computed(|_| format!("Linux version {RELEASE} (understudy) #1 SMP\n"))),
     ("/proc/net", Directory),
-    ("/proc/net/if_inet6", Text("00000000000000000000000000000001 01 80 10 80       lo\n")),
+    ("/proc/net/if_inet6", Computed(|cx| listing::v6_addresses(cx.kernel))),
     ("/proc/sys", Directory),
     ("/proc/sys/fs", Directory),
     ("/proc/sys/fs/file-max", Text("1048576\n")),
