@@ -15,7 +15,7 @@ use wire::{ServiceName, ServiceSpec};
 use crate::differences::differences;
 use crate::fleet_file::{self, Line, files_id};
 use crate::lifecycle::Grace;
-use crate::operator::{progress_bar, with_cluster};
+use crate::operator::{print_json, progress_bar, with_cluster};
 use crate::overrides::OverrideOptions;
 use crate::program::{Inputs, scratch_blobs};
 use crate::references::{Reference, ReferenceKeys};
@@ -48,6 +48,9 @@ pub struct Arguments {
     /// Show the values of the variables that differ, which may be secret
     #[arg(long, requires = "dry_run")]
     show_env: bool,
+    /// With --dry-run: print an array, with an object for each line of the file
+    #[arg(long, requires = "dry_run")]
+    json: bool,
     /// Let it end running programs, which lose their memory and connections
     // Lets a new command, variable or file take effect. Off because one slip in the file could end every
     // program. Turn it on once --dry-run shows what you meant. See journal/rollouts.md.
@@ -121,7 +124,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             blobs: &blobs,
         };
         if dry_run {
-            show(cluster, fleet, plan, arguments.show_env, &blobs).await?;
+            show(cluster, fleet, plan, &arguments, &blobs).await?;
             return rollout.rehearse().await;
         } else if !allow_restart {
             require_no_restart(fleet, outdated, "--dry-run shows why, and ")?;
@@ -281,23 +284,36 @@ async fn show(
     cluster: &Cluster,
     fleet: &Fleet,
     plan: &Plan<'_>,
-    shows_env: bool,
+    &Arguments { show_env, json, .. }: &Arguments,
     blobs: &BlobStore,
 ) -> Result<()> {
+    let mut effects = Vec::new();
     for outdated @ Step { service, old, new: spec, reserve, .. } in &plan.outdated {
         let effect = match () {
-            () if outdated.restarts(fleet) => "would restart, and lose its memory and connections",
-            () if old.same_program(spec) || service.intent.stopped => "would be updated, with no restart",
-            () => "would be updated, and start again",
+            () if outdated.restarts(fleet) => {
+                ("restart", "would restart, and lose its memory and connections")
+            }
+            () if old.same_program(spec) || service.intent.stopped => {
+                ("update", "would be updated, with no restart")
+            }
+            () => ("update-and-start", "would be updated, and start again"),
         };
-        println!("{} {effect}", service.name);
         if let Some(listing) = old.program.listing.filter(|it| Some(*it) != spec.program.listing) {
             cluster.fetch_blob(fleet, service, listing, blobs).await?;
         }
-        let lines = differences((old, service.reserve), (spec, *reserve), shows_env, blobs)?;
+        let lines = differences((old, service.reserve), (spec, *reserve), show_env, blobs)?;
+        effects.push((service.name, effect, lines));
+    }
+    effects.extend(plan.launches.iter().map(|launch| (launch.name, ("start", "would start"), Vec::new())));
+    if json {
+        effects.extend(plan.unchanged.iter().map(|it| (it.service.name, ("none", ""), Vec::new())));
+        let object = |(name, (effect, _), lines)| serde_json::json!({"name": name, "effect": effect, "differences": lines});
+        return print_json(&Vec::from_iter(effects.into_iter().map(object)));
+    }
+    for (name, (_, effect), lines) in effects {
+        println!("{name} {effect}");
         lines.iter().for_each(|line| println!("  {line}"));
     }
-    plan.launches.iter().for_each(|launch| println!("{} would start", launch.name));
     let restarts = plan.outdated.iter().filter(|it| it.restarts(fleet)).count();
     let [new, updated, unchanged] = [plan.launches.len(), plan.outdated.len(), plan.unchanged.len()];
     println!("{new} to start, {updated} to update ({restarts} with a restart), {unchanged} unchanged");

@@ -40,7 +40,7 @@ fn add_names(subcommand: &str, argument: Arg) -> Arg {
     let names: fn(&Fleet) -> Vec<String> = match (subcommand, argument.get_id().as_str()) {
         ("run" | "import" | "issue" | "token" | "revoke", _) => return argument,
         ("drain" | "undrain" | "cordon" | "uncordon" | "maintain", _) if argument.is_positional() => {
-            |fleet| fleet.nodes.keys().map(ToString::to_string).collect()
+            |fleet| fleet.nodes.iter().flat_map(|(id, node)| [id.to_string(), node.rack.clone()]).collect()
         }
         ("cp", "source" | "destination") => {
             |fleet| fleet.services.values().map(|it| format!("{}:", it.name)).collect()
@@ -53,6 +53,7 @@ fn add_names(subcommand: &str, argument: Arg) -> Arg {
         let mut names = fleet().map(|fleet| names(&fleet)).unwrap_or_default();
         names.retain(|name| name.as_bytes().starts_with(begun.as_encoded_bytes()));
         names.sort();
+        names.dedup();
         let paths = if takes_paths { PathCompleter::any().complete(begun) } else { Vec::new() };
         names.into_iter().map(CompletionCandidate::new).chain(paths).collect()
     }))

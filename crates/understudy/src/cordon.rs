@@ -3,26 +3,24 @@
 use anyhow::Result;
 use control::fleet::Scope;
 use control::home::Home;
-use wire::NodeId;
 
+use crate::machines::Machines;
 use crate::operator::with_cluster;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[arg(required = true, value_name = "NODE")]
-    nodes: Vec<NodeId>,
+pub fn main(home: &Home, machines: Machines) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        let nodes = machines.nodes(cluster).await?;
+        cluster.set_cordoned(&nodes, true).await?;
+        nodes.iter().for_each(|node| println!("{node} takes no new replicas"));
+        Ok(())
+    })
 }
 
-pub fn main(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
-    with_cluster(home, async |cluster| cluster.set_cordoned(&nodes, true).await)?;
-    nodes.iter().for_each(|node| println!("{node} takes no new replicas"));
-    Ok(())
-}
-
-pub fn undo(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
-    let fleet = with_cluster(home, async |cluster| {
+pub fn undo(home: &Home, machines: Machines) -> Result<()> {
+    let (fleet, nodes) = with_cluster(home, async |cluster| {
+        let nodes = machines.nodes(cluster).await?;
         cluster.set_cordoned(&nodes, false).await?;
-        cluster.fleet(Scope::Node(nodes[0])).await
+        Ok((cluster.fleet(Scope::Node(nodes[0])).await?, nodes))
     })?;
     for node in &nodes {
         if fleet.draining.contains(node) {

@@ -13,7 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use wire::tunnel::LEAST_MTU;
 use wire::{Credentials, Role};
 
-use crate::operator::enter_its_network;
+use crate::operator::{enter_its_network, print_json};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const RENEW_WITHIN: Duration = DAY.saturating_mul(30);
@@ -32,6 +32,9 @@ pub struct Arguments {
     /// The daemon's disk folder, if it is given one with --data
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
+    /// Print an array of objects
+    #[arg(long)]
+    json: bool,
 }
 
 struct Folders<'a> {
@@ -180,19 +183,25 @@ const CHECKS: &[Check] = &[
     },
 ];
 
-pub fn main(home: &Home, Arguments { data }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { data, json }: Arguments) -> Result<()> {
     let usual = || home.data_folder(home.machine().ok().as_ref());
     let folders = Folders { home, data: std::path::absolute(data.unwrap_or_else(usual))? };
-    let (mut out, mut failed) = (std::io::stdout(), Vec::new());
+    let (mut out, mut failed, mut objects) = (std::io::stdout(), Vec::new(), Vec::new());
     for Check { name, attempt, is_vital, remedy } in CHECKS {
-        match attempt(&folders) {
-            Ok(finding) => writeln!(out, "ok     {name:16} {finding}")?,
-            Err(fault) => {
-                let verdict = if *is_vital { "FAILED" } else { "warn" };
-                writeln!(out, "{verdict:6} {name:16} {fault:#}\n{:23} to mend it: {remedy}", "")?;
-                failed.extend(is_vital.then_some(*name));
-            }
+        let (verdict, finding, remedy) = match attempt(&folders) {
+            Ok(finding) => ("ok", finding, None),
+            Err(fault) => (if *is_vital { "FAILED" } else { "warn" }, format!("{fault:#}"), Some(remedy)),
+        };
+        failed.extend((*is_vital && remedy.is_some()).then_some(*name));
+        if json {
+            objects.push(serde_json::json!({"check": name, "verdict": verdict.to_lowercase(), "finding": finding, "remedy": remedy}));
+        } else {
+            writeln!(out, "{verdict:6} {name:16} {finding}")?;
+            remedy.iter().try_for_each(|remedy| writeln!(out, "{:23} to mend it: {remedy}", ""))?;
         }
+    }
+    if json {
+        print_json(&objects)?;
     }
     ensure!(failed.is_empty(), "this machine is not ready: mend the {}, as above", failed.join(" and the "));
     Ok(())

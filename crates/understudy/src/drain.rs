@@ -11,6 +11,7 @@ use indicatif::{MultiProgress, ProgressBar};
 use tokio::time::{Instant, sleep};
 use wire::NodeId;
 
+use crate::machines::Machines;
 use crate::operator::{progress_bar, with_cluster};
 
 /// How often to say what a drain is waiting for, where there is no terminal to draw on.
@@ -18,14 +19,9 @@ pub const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// How many times in a row the control plane may be out of reach, each time for several seconds.
 const MAX_OUTAGES: u32 = 10;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[arg(required = true, value_name = "NODE")]
-    nodes: Vec<NodeId>,
-}
-
-pub fn main(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
+pub fn main(home: &Home, machines: Machines) -> Result<()> {
     with_cluster(home, async |cluster| {
+        let nodes = machines.nodes(cluster).await?;
         cluster.drain(&nodes).await?;
         let bars = MultiProgress::new();
         let follow = async |node: &NodeId| {
@@ -39,10 +35,13 @@ pub fn main(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
     })
 }
 
-pub fn undo(home: &Home, Arguments { nodes }: Arguments) -> Result<()> {
-    with_cluster(home, async |cluster| cluster.undrain(&nodes).await)?;
-    nodes.iter().for_each(|node| println!("{node} can hold replicas again"));
-    Ok(())
+pub fn undo(home: &Home, machines: Machines) -> Result<()> {
+    with_cluster(home, async |cluster| {
+        let nodes = machines.nodes(cluster).await?;
+        cluster.undrain(&nodes).await?;
+        nodes.iter().for_each(|node| println!("{node} can hold replicas again"));
+        Ok(())
+    })
 }
 
 async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()> {

@@ -70,7 +70,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         )
         .arg(format!("--peer-cert-allowed-hostname={}", Role::Etcd.dns_name()))
         // Peers are known by that name, so a machine may send from another address than it listens on.
-        .arg("--experimental-peer-skip-client-san-verification")
+        .arg(flag_to_skip_addresses(&etcd_version()))
         .arg(format!("--max-request-bytes={}", control::LARGEST_VALUE))
         .args(["--auto-compaction-mode=revision", "--auto-compaction-retention=1000"])
         .args(["--pre-vote", "--enable-grpc-gateway=false", "--logger=zap", "--log-level=warn"]);
@@ -106,6 +106,21 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     })
 }
 
+/// Empty if there is no etcd, which its start then reports.
+fn etcd_version() -> String {
+    let said = Command::new("etcd").arg("--version").output().map(|it| it.stdout).unwrap_or_default();
+    String::from_utf8_lossy(&said).into_owned()
+}
+
+/// 3.6 renamed it, and 3.7 lacks the old name.
+fn flag_to_skip_addresses(version: &str) -> &'static str {
+    let numbers = version.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse::<u32>().ok());
+    match Vec::from_iter(numbers.take(2))[..] >= [3, 6][..] {
+        true => "--peer-skip-client-san-verification",
+        false => "--experimental-peer-skip-client-san-verification",
+    }
+}
+
 /// Ends when etcd does, and passes on a request to stop, so that a leader hands over first.
 async fn run(etcd: Command) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -136,4 +151,19 @@ fn spawn_dependent(mut command: Command) -> std::io::Result<Child> {
     };
     // SAFETY: between `fork` and `exec` it makes two system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(tie) }.spawn()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_release_of_etcd_gets_the_flag_that_it_knows() {
+        for (version, is_old) in
+            [("3.4.23", true), ("3.5.16", true), ("3.6.0-rc.1", false), ("3.10.1", false)]
+        {
+            let flag = flag_to_skip_addresses(&format!("etcd Version: {version}\nGit SHA: 9f0\n"));
+            assert_eq!(flag.starts_with("--experimental"), is_old, "{version}");
+        }
+    }
 }

@@ -110,6 +110,10 @@ fn set_up_prometheus(monitor: &Home) -> Result<()> {
         .replace("NODE_DISCOVERY", &discovery("nodes"))
         .replace("GATEWAY_DISCOVERY", &discovery("gateways"));
     replace_file(&monitor.path().join("prometheus.yml"), settings.as_bytes())?;
+    replace_file(
+        &monitor.path().join("dashboard.json"),
+        include_bytes!("../../../deploy/grafana/dashboard.json"),
+    )?;
     replace_file(&monitor.path().join("alerts.yml"), include_bytes!("../../../deploy/prometheus/alerts.yml"))
 }
 

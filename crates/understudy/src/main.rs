@@ -32,6 +32,7 @@ mod lab;
 mod lifecycle;
 mod lineage;
 mod logs;
+mod machines;
 mod maintain;
 mod network;
 mod node;
@@ -146,17 +147,17 @@ enum Command {
     Reclaim(reclaim::Arguments),
     Nodes(nodes::Arguments),
     Gateways(gateways::Arguments),
-    /// Move every replica off some nodes, and return when they hold nothing
+    /// Move every replica off some nodes or racks, and return when they hold nothing
     #[command(after_help = "Example:\n  understudy drain n4 n5     # then patch them, and undrain them")]
-    Drain(drain::Arguments),
+    Drain(machines::Machines),
     /// Let drained nodes hold replicas again
-    Undrain(drain::Arguments),
+    Undrain(machines::Machines),
     Maintain(maintain::Arguments),
     /// Give some nodes no new replicas, and leave them those that they have
     #[command(after_help = "Example:\n  understudy cordon n4")]
-    Cordon(cordon::Arguments),
+    Cordon(machines::Machines),
     /// Let cordoned nodes take new replicas again
-    Uncordon(cordon::Arguments),
+    Uncordon(machines::Machines),
     Forget(forget::Arguments),
     Network(network::Arguments),
     Init(init::Arguments),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use control::api::{Absence, LONGEST_ABSENCE};
 use control::client::{Cluster, POLL};
 use control::fleet::{Fleet, Scope, Service};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use wire::NodeId;
 
 use crate::drain::REMIND_EVERY;
+use crate::machines::Machines;
 use crate::operator::with_cluster;
 
 /// Hand some nodes' primaries over, and keep their seats while they are away
@@ -26,8 +27,8 @@ use crate::operator::with_cluster;
     after_help = "Example:\n  understudy maintain n4 --for 20m     # then reboot it\n  understudy maintain n4 --done"
 )]
 pub struct Arguments {
-    #[arg(required = true, value_name = "NODE|RACK")]
-    names: Vec<String>,
+    #[command(flatten)]
+    machines: Machines,
     /// How long their seats are kept
     #[arg(long = "for", value_name = "DURATION", default_value = "15m", value_parser = parse_length)]
     length: Duration,
@@ -47,9 +48,9 @@ fn parse_length(text: &str) -> Result<Duration> {
     Ok(length)
 }
 
-pub fn main(home: &Home, Arguments { names, length, done }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { machines, length, done }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
-        let nodes = nodes_named(&cluster.fleet(Scope::All).await?, &names)?;
+        let nodes = BTreeSet::from_iter(machines.nodes(cluster).await?);
         if done {
             for &node in &nodes {
                 await_each(cluster, node, |fleet| Ok(lack_of_copy(fleet, node))).await?;
@@ -63,23 +64,9 @@ pub fn main(home: &Home, Arguments { names, length, done }: Arguments) -> Result
             await_each(cluster, node, |fleet| need_for(fleet, node)).await?;
         }
         nodes.iter().for_each(|node| println!("{node} may be stopped, and keeps its seats until {until}"));
-        println!("Afterwards, run `understudy maintain {} --done`.", names.join(" "));
+        println!("Afterwards, run `understudy maintain {} --done`.", machines.names.join(" "));
         Ok(())
     })
-}
-
-/// A name that a node and a rack both have is the node's.
-fn nodes_named(fleet: &Fleet, names: &[String]) -> Result<BTreeSet<NodeId>> {
-    let mut nodes = BTreeSet::new();
-    for name in names {
-        let in_rack = fleet.nodes.iter().filter(|(_, node)| node.rack == *name).map(|(id, _)| *id);
-        match (fleet.nodes.keys().find(|node| node.as_str() == name), Vec::from_iter(in_rack)) {
-            (Some(node), _) => nodes.extend([node]),
-            (None, in_rack) if !in_rack.is_empty() => nodes.extend(in_rack),
-            _ => bail!("there is no node or rack named {name}: `understudy nodes` lists them"),
-        }
-    }
-    Ok(nodes)
 }
 
 /// Waits until `holdup` finds nothing more to wait for among a node's services.

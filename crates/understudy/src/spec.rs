@@ -11,7 +11,7 @@ use image::BlobStore;
 use model::{Check, HealthOptions, MachineIdentity, Origins, ProgramSpec, ServiceName, ServiceSpec};
 
 use crate::fleet_file::{self, files_id};
-use crate::operator::with_cluster;
+use crate::operator::{print_json, with_cluster};
 use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
 use crate::references::ReferenceKeys;
 use crate::selector::Selector;
@@ -33,9 +33,12 @@ pub struct Arguments {
     /// Print the variables' values, which may be secret, so that the lines can also start new services
     #[arg(long)]
     show_env: bool,
+    /// Print an array of objects, each with a service's name and the words of its line
+    #[arg(long)]
+    json: bool,
 }
 
-pub fn main(home: &Home, Arguments { name, selector, show_env }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { name, selector, show_env, json }: Arguments) -> Result<()> {
     let read = || {
         with_cluster(home, async |cluster| {
             let fleet = cluster.fleet(name.map_or(Scope::All, Scope::Service)).await?;
@@ -62,6 +65,7 @@ pub fn main(home: &Home, Arguments { name, selector, show_env }: Arguments) -> R
             .filter_map(|(it, new)| Some((*it, &specs[&it.spec], new.as_ref()?)));
         fetch_listings(cluster, &fleet, pairs, &blobs).await;
         let keys = if show_env { None } else { Some(ReferenceKeys::of(cluster).await?) };
+        let mut objects = Vec::new();
         for (service, mut new) in services.iter().zip(rebuilt) {
             let held = &specs[&service.spec];
             if let Some(new) = &mut new
@@ -72,9 +76,13 @@ pub fn main(home: &Home, Arguments { name, selector, show_env }: Arguments) -> R
                 keep_unchanged_options(held, new);
             }
             let words = words(service, held, new.as_ref() == Some(held), keys.as_ref());
-            writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
+            if json {
+                objects.push(serde_json::json!({"name": service.name, "words": words}));
+            } else {
+                writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
+            }
         }
-        Ok(())
+        if json { print_json(&objects) } else { Ok(()) }
     })
 }
 

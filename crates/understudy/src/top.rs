@@ -12,7 +12,7 @@ use control::overview::{Activity, Overview, ServiceOverview};
 use control::status::ProgramHealth;
 use rustix::termios::tcgetwinsize;
 
-use crate::operator::{cell, table, with_view};
+use crate::operator::{cell, print_json, table, with_view};
 use crate::selector::Selector;
 
 const REFRESH: Duration = Duration::from_secs(2);
@@ -57,6 +57,9 @@ pub struct Arguments {
     /// Print every service once, as when the output is not a terminal
     #[arg(long)]
     once: bool,
+    /// Print an array of objects, once. Each is as in `status`, with its `activity`
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     selector: Selector,
 }
@@ -71,12 +74,16 @@ enum Order {
     Memory,
 }
 
-pub fn main(home: &Home, Arguments { sort, once, selector }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { sort, once, json, selector }: Arguments) -> Result<()> {
     with_view(home, async |cluster| {
         loop {
             let mut overview = cluster.overview().await?;
             overview.services.retain(|service| selector.picks(&service.status.labels));
-            let text = render(overview, sort)?;
+            put_in_order(&mut overview.services, sort);
+            if json {
+                return print_json(&overview.services);
+            }
+            let text = render(overview)?;
             let Some(window) = tcgetwinsize(io::stdout()).ok().filter(|window| !once && window.ws_row > 0)
             else {
                 return Ok(io::stdout().write_all(text.as_bytes())?);
@@ -89,8 +96,11 @@ pub fn main(home: &Home, Arguments { sort, once, selector }: Arguments) -> Resul
     })
 }
 
-fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order) -> Result<String> {
-    let is_unhealthy = |service: &ServiceOverview| service.status.health == ProgramHealth::Unhealthy;
+fn is_unhealthy(service: &ServiceOverview) -> bool {
+    service.status.health == ProgramHealth::Unhealthy
+}
+
+fn put_in_order(services: &mut [ServiceOverview], order: Order) {
     let is_troubled = |service: &ServiceOverview| {
         matches!(service.status.state, State::Degraded | State::Holding) || is_unhealthy(service)
     };
@@ -108,7 +118,9 @@ fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order
     services.sort_by(|one, other| {
         is_troubled(other).cmp(&is_troubled(one)).then(weight(other).total_cmp(&weight(one)))
     });
+}
 
+fn render(Overview { nodes, services, troubles, .. }: Overview) -> Result<String> {
     let protected = services.iter().filter(|service| service.status.state == State::Protected).count();
     let up = nodes.iter().filter(|node| node.state != NodeState::Down).count();
     let summary =

@@ -31,8 +31,14 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// `tempfile`'s own are as open as the umask lets them be, though its files are private.
+/// It may have to hold an image, so it avoids a `/tmp` in memory, unless `TMPDIR` says otherwise.
 pub fn temporary_folder() -> io::Result<TempDir> {
-    temporary_folder_in(&std::env::temp_dir())
+    const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+    let usual = std::env::temp_dir();
+    let avoids =
+        std::env::var_os("TMPDIR").is_none() && rustix::fs::statfs(&usual).is_ok_and(|it| it.f_type == TMPFS);
+    let on_a_disk = avoids.then(|| temporary_folder_in(Path::new("/var/tmp")).ok()).flatten();
+    on_a_disk.map_or_else(|| temporary_folder_in(&usual), Ok)
 }
 
 pub fn temporary_folder_in(parent: &Path) -> io::Result<TempDir> {

@@ -65,6 +65,7 @@ mod small_mtu;
 mod strays;
 mod subscribers;
 mod system_files;
+mod translator;
 mod turns;
 mod unaware_gateways;
 mod uneven;

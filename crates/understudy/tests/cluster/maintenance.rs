@@ -23,7 +23,7 @@ fn a_node_in_maintenance_keeps_its_seat_through_a_reboot_and_copies_only_what_ha
 
     // Its heap is full by then.
     load.wait_for_answers(200).unwrap();
-    cluster.refused("maintain n9", "no node or rack named n9");
+    cluster.refused("maintain n9", "no node named n9");
     cluster.ok(&format!("maintain {}", cluster.node(away).rack));
     assert_eq!((cluster.node(away).state, cluster.node(away).primaries), (NodeState::Maintenance, 0));
     cluster.refused(&format!("maintain {}", before.backups[0]), "depot would have no majority");

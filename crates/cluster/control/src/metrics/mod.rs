@@ -1,5 +1,5 @@
 //! Every metric that a daemon gives to Prometheus. Each name gets `understudy_` before it, and a
-//! counter's gets `_total` after it. The rules in `deploy/prometheus/alerts.yml` depend on them.
+//! counter's gets `_total` after it. The rules in `deploy/prometheus/alerts.yml` and the dashboard in `deploy/grafana` depend on them.
 
 mod scrape;
 
@@ -15,6 +15,7 @@ use crate::agent::Holdings;
 use crate::api::LastBackup;
 use crate::fleet::Fleet;
 use crate::https;
+use crate::placement::Headroom;
 use crate::status::{NodeStatus, ServiceStatus};
 use crate::time::Time;
 
@@ -151,6 +152,8 @@ pub fn of_control(
     let healths =
         services.iter().map(|it| ([labels(it), vec![("health", it.health.to_string())]].concat(), Gauge(1)));
     scrape.add("service_health", "1, under the label of its program's health.", healths);
+    let labelled = services.iter().map(|it| (own_labels(it.name, &it.labels), Gauge(1)));
+    scrape.add("service_labels", "1, under each of its labels.", labelled);
     let racks = services.iter().map(|it| (labels(it), Gauge(it.racks as u64)));
     scrape.add("service_racks", "How many racks its members are in.", racks);
     let restarts = services.iter().map(|it| (labels(it), Counter(it.restarts.into())));
@@ -170,13 +173,33 @@ pub fn of_control(
     let states =
         nodes.iter().map(|it| ([labels(it), vec![("state", it.state.to_string())]].concat(), Gauge(1)));
     scrape.add("node_state", "1, under the label of the state that a node is in.", states);
+    let racks = nodes.iter().map(|it| ([labels(it), vec![("rack", it.rack.clone())]].concat(), Gauge(1)));
+    scrape.add("node_rack", "1, under the label of its rack.", racks);
     let cordons = nodes.iter().map(|it| (labels(it), flag(it.draining || it.maintenance.is_some())));
     scrape.add("node_cordoned", "Whether it may be down: it is drained, or in maintenance.", cordons);
     let used = nodes.iter().map(|it| (labels(it), Gauge(it.memory_used)));
     scrape.add("node_memory_used_bytes", "The size of its replicas' images.", used);
     let offered = nodes.iter().map(|it| (labels(it), Gauge(it.memory_offered)));
     scrape.add("node_memory_offered_bytes", "What its replicas may use.", offered);
+    if let Some(Headroom { shortfall, memory, cpu, .. }) = Headroom::of(fleet) {
+        scrape.add_one(
+            "can_lose_a_rack",
+            "Whether the fleet could do without any one rack.",
+            flag(shortfall.is_none()),
+        );
+        let shares = [("memory", memory), ("cpu", cpu)]
+            .map(|(of, share)| (vec![("of", of.to_owned())], Value::Share(share)));
+        scrape.add("use_without_a_rack", "The share that would be in use after the worst such loss.", shares);
+    }
     scrape
+}
+
+/// Of keys that differ only in what Prometheus forbids, the last counts.
+fn own_labels(service: ServiceName, labels: &model::Labels) -> scrape::Labels<String> {
+    let lawful = |key: &str| format!("label_{}", key.replace(|it: char| !it.is_ascii_alphanumeric(), "_"));
+    let mut all = BTreeMap::from_iter(labels.0.iter().map(|(key, value)| (lawful(key), value.clone())));
+    all.insert("service".to_owned(), service.to_string());
+    all.into_iter().collect()
 }
 
 fn flag(is_set: bool) -> Value {

@@ -14,8 +14,7 @@ use wire::Credentials;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The values are names and fixed words, which need no escaping.
-pub type Labels = Vec<(&'static str, String)>;
+pub type Labels<K = &'static str> = Vec<(K, String)>;
 
 #[derive(Debug)]
 pub enum Value {
@@ -23,6 +22,7 @@ pub enum Value {
     /// A counter of time.
     Seconds(Duration),
     Gauge(u64),
+    Share(f64),
     /// A gauge of time.
     Span(Duration),
     Histogram(Timings),
@@ -32,7 +32,7 @@ pub enum Value {
 struct Metric {
     name: &'static str,
     help: &'static str,
-    series: Vec<(Labels, Value)>,
+    series: Vec<(Labels<String>, Value)>,
 }
 
 #[derive(Debug)]
@@ -51,17 +51,20 @@ impl Scrape {
         scrape
     }
 
-    pub(super) fn add(
+    pub(super) fn add<K: Into<String>>(
         &mut self,
         name: &'static str,
         help: &'static str,
-        series: impl IntoIterator<Item = (Labels, Value)>,
+        series: impl IntoIterator<Item = (Labels<K>, Value)>,
     ) {
-        self.0.push(Metric { name, help, series: series.into_iter().collect() });
+        let owned = |(key, value): (K, String)| (key.into(), value);
+        let series =
+            series.into_iter().map(|(labels, value)| (labels.into_iter().map(owned).collect(), value));
+        self.0.push(Metric { name, help, series: series.collect() });
     }
 
     pub(super) fn add_one(&mut self, name: &'static str, help: &'static str, value: Value) {
-        self.add(name, help, [(Labels::new(), value)]);
+        self.add(name, help, [(<Labels>::new(), value)]);
     }
 }
 
@@ -70,7 +73,7 @@ impl Collector for Scrape {
         for Metric { name, help, series } in &self.0 {
             let kind = match series.first() {
                 Some((_, Value::Counter(_) | Value::Seconds(_))) => MetricType::Counter,
-                Some((_, Value::Gauge(_) | Value::Span(_))) => MetricType::Gauge,
+                Some((_, Value::Gauge(_) | Value::Share(_) | Value::Span(_))) => MetricType::Gauge,
                 Some((_, Value::Histogram(_))) => MetricType::Histogram,
                 None => continue,
             };
@@ -83,6 +86,7 @@ impl Collector for Scrape {
                         one.encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?
                     }
                     Value::Gauge(level) => one.encode_gauge(level)?,
+                    Value::Share(share) => one.encode_gauge(share)?,
                     Value::Span(time) => one.encode_gauge(&time.as_secs_f64())?,
                     Value::Histogram(timings) => {
                         let (sum, buckets) = (timings.total.as_secs_f64(), Vec::from_iter(timings.buckets()));

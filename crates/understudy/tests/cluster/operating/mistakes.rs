@@ -118,6 +118,8 @@ fn an_expired_certificate_is_explained_and_can_be_renewed() {
         |expiry| Authority::open(&papers.path("authority")).unwrap().issue_until(holder, &[], expiry);
     issue_until(SystemTime::now() + 3 * day / 2).unwrap().save(&papers.path("credentials")).unwrap();
     assert!(papers.ok("doctor").contains("warn   certificate      valid for 1 more days"));
+    let findings: Vec<serde_json::Value> = serde_json::from_str(&papers.ok("doctor --json")).unwrap();
+    assert_eq!(findings.iter().find(|it| it["check"] == "certificate").unwrap()["verdict"], "warn");
 
     issue_until(SystemTime::now() + Duration::from_secs(2))
         .unwrap()

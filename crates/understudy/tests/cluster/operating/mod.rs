@@ -6,6 +6,7 @@ mod machines;
 mod mistakes;
 mod prometheus;
 pub mod releases;
+mod scripting;
 mod secrets;
 mod seeing;
 mod upgrade;

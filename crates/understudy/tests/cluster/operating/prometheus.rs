@@ -32,7 +32,8 @@ fn query(cluster: &TestCluster, expression: &str) -> Option<f64> {
 fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     // With three nodes there is nowhere to rebuild, so the service stays degraded.
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    let load =
+        cluster.load(&[cluster.run_redis("kv", r#"--label 'app.io/site=Nörth "A" \1'"#)], light_load());
     cluster.ok("backup kv --to vault");
     cluster.ok(&format!("run idle {SICK} -- sleep infinity"));
     let folder = cluster.scratch("monitor");
@@ -72,6 +73,16 @@ fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     let degraded = "ALERTS{alertname='ServiceDegraded', service='kv', alertstate='firing'}";
     assert_eq!(query(&cluster, degraded), None);
 
+    await_above(r#"understudy_service_labels{service='kv', label_app_io_site=`Nörth "A" \1`}"#, 0.0);
+
+    let dashboard: Value = serde_json::from_slice(&fs::read(folder.join("dashboard.json")).unwrap()).unwrap();
+    for target in
+        dashboard["panels"].as_array().unwrap().iter().flat_map(|it| it["targets"].as_array().unwrap())
+    {
+        let expression =
+            target["expr"].as_str().unwrap().replace("$service", ".+").replace("$__rate_interval", "1m");
+        await_value(|| (&expression, query(&cluster, &expression)), |(_, value)| value.is_some());
+    }
     let rules = fs::read_to_string(folder.join("alerts.yml")).unwrap();
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for metric in words.filter(|word| word.starts_with("understudy_")) {
