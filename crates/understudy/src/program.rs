@@ -41,8 +41,8 @@ pub struct ProgramOptions {
     /// The folder to start in
     #[arg(long, short, value_name = "DIR", value_parser = parse_path)]
     workdir: Option<String>,
-    /// Take the files, and by default the command, from an image, and not from this machine
-    #[arg(long, value_name = "OCI_LAYOUT[:TAG]|TAR[:TAG]|REGISTRY/NAME:TAG")]
+    /// Take the files, and by default the command, from an image or another machine's root, and not from this machine
+    #[arg(long, value_name = "FOLDER[:TAG]|TAR[:TAG]|REGISTRY/NAME:TAG")]
     image: Option<PathBuf>,
     /// Where the program writes the id of its main process, which gets the signals, and whose end is the program's
     #[arg(long, value_name = "PATH", value_parser = parse_path)]
@@ -336,7 +336,7 @@ mod tests {
                 user: model::User { uid: number, gid: number },
                 ..Default::default()
             };
-            Some(OciImage { defaults, files: Vec::new(), hard_links: Vec::new() })
+            Some(OciImage { defaults, ..OciImage::default() })
         };
         let after_three_images = |options: &str| {
             let mut spec = ProgramSpec::default();

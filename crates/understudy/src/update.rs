@@ -436,7 +436,7 @@ mod tests {
         let with_image = |mut spec: ProgramSpec, folder: &str| {
             let (env, workdir) = (vec![format!("DATA={folder}"), "SAME=1".into()], Some(folder.into()));
             let defaults = ImageDefaults { env, workdir, ..Default::default() };
-            OciImage { defaults, files: Vec::new(), hard_links: Vec::new() }.lay_under(&mut spec);
+            OciImage { defaults, ..OciImage::default() }.lay_under(&mut spec);
             spec
         };
         let mut old = with_image(ProgramSpec::default(), "/1");

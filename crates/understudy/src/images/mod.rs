@@ -1,4 +1,4 @@
-//! What `--image` names: a layout, an archive, or an image in a registry.
+//! What `--image` names: a layout, a machine's root, an archive of either, or an image in a registry.
 
 mod login;
 mod registry;
@@ -17,7 +17,13 @@ pub struct Images(BTreeMap<PathBuf, OciImage>);
 impl Images {
     pub fn read(&mut self, name: &Path, blobs: &BlobStore) -> Result<OciImage> {
         if !self.0.contains_key(name) {
-            self.0.insert(name.to_owned(), unpack(name, blobs)?);
+            let mut image = unpack(name, blobs)?;
+            for (what, paths) in std::mem::take(&mut image.omissions) {
+                let paths =
+                    Vec::from_iter(paths.iter().map(|path| model::bounds::printable(path, usize::MAX)));
+                eprintln!("warning: {} is taken without {what}: {}", name.display(), paths.join(", "));
+            }
+            self.0.insert(name.to_owned(), image);
         }
         Ok(self.0[name].clone())
     }
@@ -46,7 +52,7 @@ fn unpack(name: &Path, blobs: &BlobStore) -> Result<OciImage> {
     let (path, tag) = split_tag(name);
     let is_a_path = path.exists()
         || text.starts_with(['/', '.'])
-        || [".tar", ".tar.gz", ".tgz", ".tar.zst"].iter().any(|suffix| text.ends_with(suffix));
+        || [".tar", ".tar.gz", ".tgz", ".tar.xz", ".tar.zst"].iter().any(|suffix| text.ends_with(suffix));
     if let (false, Ok(reference)) = (is_a_path, text.parse()) {
         let layout = files::temporary_folder()?;
         let advice = || format!("there is no file {text}, and {reference} can't be pulled");

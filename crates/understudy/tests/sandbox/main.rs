@@ -16,6 +16,7 @@ mod identity;
 mod images;
 mod increments;
 mod machine;
+mod machines;
 mod makers;
 mod moved_pages;
 mod open_bugs;
@@ -70,6 +71,7 @@ fn main() {
         images::all(),
         increments::all(),
         machine::all(),
+        machines::all(),
         makers::all(),
         moved_pages::all(),
         open_bugs::all(),

@@ -30,7 +30,7 @@ pub use self::copy::{CopyError, CopySpec, Originals, Owners, add_copy, hand_over
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;
-pub use self::oci::{ImageError, OciImage, Platform};
+pub use self::oci::{ImageError, OciImage, Omission, Omissions, Platform};
 use self::settings::Settings;
 pub use self::sources::Sources;
 use self::tree::Tree;

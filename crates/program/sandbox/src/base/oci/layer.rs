@@ -9,6 +9,7 @@ use model::{CopiedContent, CopiedFile};
 use tar::EntryType;
 
 use super::ImageError;
+use super::sparse::Sparse;
 use crate::base::manifest::{Manifest, join};
 
 /// Prefixes the name of something to remove.
@@ -16,7 +17,7 @@ const WHITEOUT: &str = ".wh.";
 /// Stands in a directory whose earlier contents are removed.
 const OPAQUE: &str = ".wh..wh..opq";
 
-/// A blob has no holes, so a few bytes of a layer could otherwise fill the disk.
+/// Holes are read as zeros, so a few bytes of a layer could otherwise take for ever.
 const MOST_SPARSE_BYTES: u64 = 64 << 20;
 
 /// Nor may compression: an image's layers unpack to at most this many times their size, and this much more.
@@ -28,7 +29,7 @@ const LONGEST_PATH: usize = 4096;
 /// What any member may cost beyond its contents: a block of the disk, or memory for two paths.
 const MEMBER_BYTES: u64 = 2 * LONGEST_PATH as u64;
 
-enum Addition {
+pub(super) enum Addition {
     File(CopiedFile),
     Fifo(CopiedFile),
     HardLink { path: String, target: String },
@@ -46,6 +47,27 @@ pub(super) struct Layers {
 }
 
 impl Layers {
+    pub fn add(&mut self, addition: Addition) -> Result<(), ImageError> {
+        let Self { manifest, linked, links_made, fifos } = self;
+        let is_fifo = matches!(addition, Addition::Fifo(_));
+        let (file, number) = match addition {
+            Addition::File(file) | Addition::Fifo(file) => (file, None),
+            Addition::HardLink { path, target } => {
+                let target = locate(manifest, &target)?;
+                let Some(original) = manifest.get(&target) else { return Err(ImageError::BadPath(target)) };
+                *links_made += 1;
+                (CopiedFile { path, ..original.clone() }, Some(*linked.entry(target).or_insert(*links_made)))
+            }
+        };
+        let path = locate(manifest, &file.path)?;
+        fifos.remove(&path);
+        fifos.extend(is_fifo.then(|| path.clone()));
+        linked.remove(&path);
+        linked.extend(number.map(|number| (path.clone(), number)));
+        manifest.insert(CopiedFile { path, ..file });
+        Ok(())
+    }
+
     pub fn take_fifos(&mut self) -> Vec<model::Fifo> {
         let take = |path: String| {
             let &CopiedFile { mode, uid, gid, .. } = self.manifest.get(&path)?;
@@ -90,33 +112,30 @@ pub(super) fn apply(
 
 /// For a layer that the image has named before. It is stored once, so only the first time earns room.
 pub(super) fn apply_again(
-    Layers { manifest, linked, links_made, fifos }: &mut Layers,
+    layers: &mut Layers,
     packed: impl Read,
     room: &Cell<u64>,
     blobs: &BlobStore,
 ) -> Result<(), ImageError> {
-    let unpacked = spending(decompress(packed)?, room);
+    let (manifest, unpacked) = (&mut layers.manifest, spending(decompress(packed)?, room));
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
     let (mut added, mut whiteouts) = (BTreeSet::new(), Vec::new());
     for member in tar::Archive::new(unpacked).entries()? {
-        let mut member = member?;
-        let path = confine(&member.path_bytes())?;
-        let is_sparse = member.header().entry_type() == EntryType::GNUSparse;
-        if is_sparse {
-            sparse_bytes = sparse_bytes.saturating_add(member.size());
-            if sparse_bytes > MOST_SPARSE_BYTES {
-                return Err(ImageError::Sparse(path));
-            }
+        let member = Member::of(member?)?;
+        let (path, holes) = (member.path.clone(), member.holes()?);
+        sparse_bytes = sparse_bytes.saturating_add(holes);
+        if sparse_bytes > MOST_SPARSE_BYTES {
+            return Err(ImageError::Sparse(path));
         }
-        let cost = MEMBER_BYTES + if is_sparse { member.size() } else { 0 };
+        let cost = MEMBER_BYTES + holes;
         room.set(room.get().checked_sub(cost).ok_or_else(too_large)?);
         match split(manifest, &path)?.1 {
             "" => {}
             name if name.starts_with(WHITEOUT) => whiteouts.push(path),
             _ => {
-                added.insert(path.clone());
-                additions.extend(read(&mut member, path, blobs)?);
+                added.insert(path);
+                additions.extend(member.read(blobs)?);
             }
         }
     }
@@ -135,25 +154,7 @@ pub(super) fn apply_again(
             (directory, name) => manifest.remove(&join(&directory, &name[WHITEOUT.len()..])),
         }
     }
-    for addition in additions {
-        let is_fifo = matches!(addition, Addition::Fifo(_));
-        let (file, number) = match addition {
-            Addition::File(file) | Addition::Fifo(file) => (file, None),
-            Addition::HardLink { path, target } => {
-                let target = locate(manifest, &target)?;
-                let Some(original) = manifest.get(&target) else { return Err(ImageError::BadPath(target)) };
-                *links_made += 1;
-                (CopiedFile { path, ..original.clone() }, Some(*linked.entry(target).or_insert(*links_made)))
-            }
-        };
-        let path = locate(manifest, &file.path)?;
-        fifos.remove(&path);
-        fifos.extend(is_fifo.then(|| path.clone()));
-        linked.remove(&path);
-        linked.extend(number.map(|number| (path.clone(), number)));
-        manifest.insert(CopiedFile { path, ..file });
-    }
-    Ok(())
+    additions.into_iter().try_for_each(|addition| layers.add(addition))
 }
 
 fn too_large() -> io::Error {
@@ -178,43 +179,76 @@ fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     Ok(match layer.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(layer)),
         [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(layer)?),
+        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(lzma_rust2::XzReader::new(layer, true)),
+        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => {
+            return Err(io::Error::other(
+                "it is packed by bzip2, which is not read: name it as <(bzcat FILE)",
+            ));
+        }
         _ => Box::new(layer),
     })
 }
 
-/// Devices are left out: the sandbox has its own.
-fn read(
-    member: &mut tar::Entry<impl Read>,
-    path: String,
-    blobs: &BlobStore,
-) -> Result<Option<Addition>, ImageError> {
-    let link = member.link_name_bytes().unwrap_or_default().into_owned();
-    let content = match member.header().entry_type() {
-        EntryType::Directory => CopiedContent::Directory,
-        EntryType::Regular if member.path_bytes().ends_with(b"/") => CopiedContent::Directory,
-        EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
-        EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
-        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse | EntryType::Fifo => {
-            let (hash, size) = blobs.ingest(&mut *member, None)?;
-            CopiedContent::File { hash, size }
-        }
-        _ => return Ok(None),
-    };
-    let header = member.header();
-    let addition = if header.entry_type() == EntryType::Fifo { Addition::Fifo } else { Addition::File };
-    Ok(Some(addition(CopiedFile {
-        is_from_image: true,
-        path,
-        mode: header.mode()? & 0o7777,
-        uid: header.uid().unwrap_or(0) as u32,
-        gid: header.gid().unwrap_or(0) as u32,
-        modified: crate::base::nanoseconds(header.mtime().unwrap_or(0) as i64, 0),
-        content,
-    })))
+/// One of an archive's, with the name and the size that it has when unpacked.
+pub(super) struct Member<'a, R: Read> {
+    pub entry: tar::Entry<'a, R>,
+    pub path: String,
+    sparse: Option<Sparse>,
+}
+
+impl<'a, R: Read> Member<'a, R> {
+    pub fn of(mut entry: tar::Entry<'a, R>) -> Result<Self, ImageError> {
+        let is_plain = matches!(entry.header().entry_type(), EntryType::Regular);
+        let sparse = if is_plain { Sparse::of(&mut entry)? } else { None };
+        let path = confine(sparse.as_ref().and_then(|it| it.name.as_deref()).unwrap_or(&entry.path_bytes()))?;
+        Ok(Self { entry, path, sparse })
+    }
+
+    /// How many more bytes it has than the archive stores.
+    pub fn holes(&self) -> io::Result<u64> {
+        Ok(match (&self.sparse, self.entry.header()) {
+            (Some(sparse), _) => sparse.size.saturating_sub(self.entry.size()),
+            (None, header) if header.entry_type().is_gnu_sparse() => {
+                self.entry.size().saturating_sub(header.entry_size()?)
+            }
+            (None, _) => 0,
+        })
+    }
+
+    /// Devices are left out: the sandbox has its own.
+    pub fn read(self, blobs: &BlobStore) -> Result<Option<Addition>, ImageError> {
+        let Self { mut entry, path, sparse } = self;
+        let link = entry.link_name_bytes().unwrap_or_default().into_owned();
+        let content = match entry.header().entry_type() {
+            EntryType::Directory => CopiedContent::Directory,
+            EntryType::Regular if entry.path_bytes().ends_with(b"/") => CopiedContent::Directory,
+            EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
+            EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
+            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse | EntryType::Fifo => {
+                let (hash, size) = match sparse {
+                    Some(sparse) => blobs.ingest(sparse.fill(&mut entry)?, None)?,
+                    None => blobs.ingest(&mut entry, None)?,
+                };
+                CopiedContent::File { hash, size }
+            }
+            _ => return Ok(None),
+        };
+        let header = entry.header();
+        let addition = if header.entry_type() == EntryType::Fifo { Addition::Fifo } else { Addition::File };
+        Ok(Some(addition(CopiedFile {
+            is_from_image: true,
+            path,
+            mode: header.mode()? & 0o7777,
+            uid: header.uid().unwrap_or(0) as u32,
+            gid: header.gid().unwrap_or(0) as u32,
+            modified: crate::base::nanoseconds(header.mtime().unwrap_or(0) as i64, 0),
+            content,
+        })))
+    }
 }
 
 /// A member's name as an absolute path. One that climbs is refused.
-fn confine(name: &[u8]) -> Result<String, ImageError> {
+pub(super) fn confine(name: &[u8]) -> Result<String, ImageError> {
     let name = text(name)?;
     let mut parts = name.split('/').filter(|part| !matches!(*part, "" | "."));
     parts.try_fold("/".to_owned(), |path, part| match part {

@@ -1,10 +1,12 @@
-//! `--image`: an OCI image as the whole base.
+//! `--image`: an OCI image, or a machine's root, as the whole base.
 
 mod choice;
 mod health_check;
 mod layer;
 mod layout;
+mod machine;
 mod source;
+mod sparse;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,10 +15,13 @@ use std::path::Path;
 use image::BlobStore;
 use model::{CopiedFile, ImageDefaults, ProgramSpec};
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 
 pub use self::choice::Platform;
 use self::health_check::HealthCheck;
 use self::layer::Layers;
+use self::machine::Machine;
+pub use self::machine::{Omission, Omissions};
 use self::source::Source;
 use super::find_user;
 use super::manifest::Manifest;
@@ -26,7 +31,8 @@ pub enum ImageError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(
-        "it is neither an OCI layout, nor a tar of one or from `docker save`, plain or packed by gzip or zstd"
+        "it is neither an OCI layout, nor a tar of one or from `docker save`, nor a machine's root folder or its tar, with \
+         /bin, /etc or /usr. A tar may be packed by gzip, xz or zstd"
     )]
     NotAnImage,
     #[error("the archive is damaged or cut off; fetch it again")]
@@ -51,6 +57,11 @@ pub enum ImageError {
     BadPath(String),
     #[error("the image's sparse files are too large, from {0:?} on: leave them out, or store them whole")]
     Sparse(String),
+    #[error(
+        "its sparse files have over {most} GiB of holes, from {0:?} on: leave that out, and make it anew with `understudy exec`",
+        most = machine::MOST_HOLES >> 30
+    )]
+    Holes(String),
 }
 
 #[derive(Deserialize)]
@@ -87,17 +98,27 @@ struct Defaults {
 }
 
 /// An image whose files are in a blob store.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct OciImage {
     pub defaults: ImageDefaults,
     pub files: Vec<CopiedFile>,
     pub hard_links: Vec<Vec<String>>,
+    /// What a machine had besides.
+    pub omissions: Omissions,
 }
 
 impl OciImage {
     /// `tag` picks one of several images in a layout or an archive.
     pub fn read(path: &Path, tag: Option<&str>, blobs: &BlobStore) -> Result<Self, ImageError> {
         let source = Source::open(path)?;
+        if tag.is_none()
+            && let Some(Machine { layers, omissions, .. }) = Machine::read(&source, blobs)?
+        {
+            let mut image = Self { omissions, ..Self::of(layers, Defaults::default(), blobs)? };
+            image.hard_links.sort();
+            image.defaults.id = image.digest_of_files();
+            return Ok(image);
+        }
         let image = source.find_image(tag)?;
         let (mut layers, room) = (Layers::default(), layer::SPARE_BYTES.into());
         let mut seen = BTreeSet::new();
@@ -105,17 +126,31 @@ impl OciImage {
             let apply = if seen.insert(&layer.digest) { layer::apply } else { layer::apply_again };
             apply(&mut layers, source.layer(layer)?, &room, blobs)?;
         }
+        let mut found = Self::of(layers, image.configuration.config.unwrap_or_default(), blobs)?;
+        found.defaults.id = image.id;
+        Ok(found)
+    }
+
+    /// It leaves out their times, so that another copy of the same machine is the same image.
+    fn digest_of_files(&self) -> String {
+        let mut hasher = Sha256::new();
+        for CopiedFile { path, mode, uid, gid, content, .. } in &self.files {
+            hasher.update(postcard::to_stdvec(&(path, mode, uid, gid, content)).expect("it is plain data"));
+        }
+        format!("sha256:{:x}", hasher.finalize())
+    }
+
+    fn of(mut layers: Layers, asked: Defaults, blobs: &BlobStore) -> Result<Self, ImageError> {
         let (fifos, hard_links) = (layers.take_fifos(), layers.hard_links());
         let bare =
             ProgramSpec { copies: layers.manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
-        let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal, healthcheck } =
-            image.configuration.config.unwrap_or_default();
+        let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal, healthcheck } = asked;
         let [working_dir, user, stop_signal] =
             [working_dir, user, stop_signal].map(|it| it.filter(|it| !it.is_empty()));
         let (user, account) = find_user(&bare, user.as_deref().unwrap_or("0"), blobs)?;
         let signal = |name: String| name.parse::<abi::Signal>().map_err(|_| ImageError::StopSignal(name));
         let defaults = ImageDefaults {
-            id: image.id,
+            id: String::new(),
             // This is how a build takes back the entry point of its base.
             entrypoint: entrypoint.filter(|words| *words != [""]).unwrap_or_default(),
             arguments: cmd.unwrap_or_default(),
@@ -128,7 +163,7 @@ impl OciImage {
             stop_signal: stop_signal.map(signal).transpose()?.map(|signal| signal.number() as u8),
             health: healthcheck.map(HealthCheck::into_options).transpose()?.unwrap_or_default(),
         };
-        Ok(Self { defaults, files: bare.copies, hard_links })
+        Ok(Self { defaults, files: bare.copies, hard_links, omissions: Omissions::new() })
     }
 
     /// Makes this the program's base, in the place of any earlier image and of what that one asked for.

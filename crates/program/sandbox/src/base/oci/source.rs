@@ -39,11 +39,13 @@ impl Source {
             // The library's words would quote what it has found in the place of a header.
             let member = member.map_err(|_| ImageError::CutOff)?;
             let (name, start) = (tidy(&member.path()?), member.raw_file_position());
+            let is_sparse = member.header().entry_type().is_gnu_sparse();
+            let stored = if is_sparse { member.header().entry_size()? } else { member.size() };
             let found = match member.link_name()? {
                 Some(target) if member.header().entry_type().is_hard_link() => Member::Link(tidy(&target)),
                 Some(target) => Member::Link(tidy(&name.with_file_name("").join(target))),
-                None if start.saturating_add(member.size()) > length => return Err(ImageError::CutOff),
-                None => Member::Bytes(start..start + member.size()),
+                None if start.saturating_add(stored) > length => return Err(ImageError::CutOff),
+                None => Member::Bytes(start..start + stored),
             };
             members.insert(name, found);
         }
