@@ -89,6 +89,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),
         ("--stdin", program.stdin.map(|it| it.to_string())),
+        ("--stop-cmd", spec.stop_command.clone()),
         ("--stop-signal", Some(program.signal_to_stop().to_string())),
         ("--user", Some(format!("{}:{}", program.user.uid, program.user.gid))),
         ("--workdir", program.workdir.clone()),

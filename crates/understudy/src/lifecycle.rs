@@ -27,7 +27,7 @@ pub struct Arguments {
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Grace {
-    /// How long a program has between SIGTERM and SIGKILL; a bare number is in seconds [default: 10s, or as
+    /// How long a program has to end, with any --stop-cmd, before SIGKILL; a bare number is in seconds [default: 10s, or as
     /// long as a stop that is under way has]
     #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", value_parser = parse_duration)]
     pub grace: Option<Duration>,
@@ -60,6 +60,12 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
 pub fn show_kill(name: ServiceName) {
     eprintln!(
         "warning: {name} did not end within its grace, and was killed with SIGKILL, so it may not have saved: if it needs longer, give a longer --grace"
+    );
+}
+
+pub fn show_failed_stop(name: ServiceName, what: &str) {
+    eprintln!(
+        "warning: the --stop-cmd of {name} {what}, so the stop signal followed: see `understudy logs {name}`"
     );
 }
 

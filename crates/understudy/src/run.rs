@@ -61,7 +61,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "stop_cmd"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -94,6 +94,9 @@ pub struct Policies {
     // peak. Turn it on for any service whose state is in its memory. See journal/archive.md.
     #[arg(long, value_name = "DURATION", value_parser = parse_archive)]
     archive: Option<Duration>,
+    /// Run this line of shell at each stop, restart and update, before the stop signal; or none [default: none]
+    #[arg(long, value_name = "COMMAND", value_parser = parse_stop_command)]
+    stop_cmd: Option<String>,
     /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away
     #[arg(long, value_name = "KEY=VALUE", value_parser = model::Labels::parse_pair)]
     label: Vec<(String, String)>,
@@ -107,6 +110,7 @@ impl Policies {
         spec.is_job = self.job.unwrap_or(spec.is_job);
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
         spec.archive = self.archive.or(spec.archive).filter(|it| !it.is_zero());
+        spec.stop_command = self.stop_cmd.clone().or(spec.stop_command.take()).filter(|it| it != "none");
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
@@ -161,6 +165,13 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         .iter()
         .zip(listeners)
         .try_for_each(|(ports, listener)| publish::spawn(home, name, *ports, listener))
+}
+
+fn parse_stop_command(text: &str) -> Result<String, String> {
+    match !text.trim().is_empty() && text.len() <= model::Check::LONGEST {
+        true => Ok(text.to_owned()),
+        false => Err(format!("give a command of up to {} bytes, or none", model::Check::LONGEST)),
+    }
 }
 
 /// Zero stands for none.

@@ -125,6 +125,7 @@ fn words(
         is_job,
         named_paths,
         archive,
+        stop_command,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -145,6 +146,7 @@ fn words(
     line.add("health-retries", retries);
     line.add("health-start-period", start_period.map(length));
     line.add("on-unhealthy", unusual(*on_unhealthy));
+    line.add("stop-cmd", stop_command);
     line.add("release", &named_paths.release);
     line.add("keep", &named_paths.keep);
     line.add_program(program, names_origins, keys.map(|keys| (keys, service.name)));

@@ -131,6 +131,7 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
             "Last stop",
             service.status.last_stop_killed.then(|| "killed with SIGKILL, when its grace ran out".into()),
         ),
+        ("Stop command", service.status.stop_command_failure.clone()),
         ("System files", foreign),
     ];
     // The command and the image are as a node tells them.

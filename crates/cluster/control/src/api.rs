@@ -149,6 +149,12 @@ pub fn check_fixed_options(
         ));
     }
     fleet.require_known_options(service.name, new)?;
+    if new.needs_state_4() && service.placement.state_version < state::StateVersion(4) {
+        return Err(format!(
+            "{} still saves its state as release 0.3 does, and can't have that yet: try again once it is protected",
+            service.name
+        ));
+    }
     // A record that was reclaimed has only the features that were granted.
     let asked = new.program.cpu_features.as_deref();
     let keeps_cpu = asked.is_none()

@@ -279,6 +279,10 @@ impl<'a> Health<'a> {
         self.furthest_on().map_or(0, |replica| replica.revision)
     }
 
+    pub fn failed_stop(&self) -> Option<&model::FailedStop> {
+        self.furthest_on()?.failed_stop.as_ref()
+    }
+
     /// See [`model::Report::killed_by`].
     pub fn killed_by(&self) -> Option<u64> {
         self.furthest_on()?.killed_by

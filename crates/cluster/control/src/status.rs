@@ -50,6 +50,9 @@ pub struct ServiceStatus {
     /// Whether the program's last stop, restart or update ended in `SIGKILL`.
     #[serde(default)]
     pub last_stop_killed: bool,
+    /// What became of its `--stop-cmd` then, if that failed.
+    #[serde(default)]
+    pub stop_command_failure: Option<String>,
     /// False while it is known that no gateway is up.
     #[serde(default = "yes")]
     pub reachable: bool,
@@ -272,6 +275,7 @@ impl ServiceStatus {
             restarts,
             exit_status,
             last_stop_killed: health.killed_by().is_some(),
+            stop_command_failure: health.failed_stop().map(|it| it.what.clone()),
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
             state_version: service.placement.state_version,
             throttled: health.throttled().map(str::to_owned),

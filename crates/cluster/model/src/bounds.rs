@@ -116,6 +116,7 @@ impl Bounded for Report {
             presses_machine: _,
             stopped_process: _,
             killed_by: _,
+            failed_stop,
             lacks_memory: _,
             warming_up: _,
             is_excused: _,
@@ -133,6 +134,7 @@ impl Bounded for Report {
             changing: _,
             disk_warnings: _,
         } = self;
+        failed_stop.iter_mut().for_each(|it| it.what.bound(cuts));
         [generation, revision, differences].into_iter().for_each(|figure| cuts.figure(figure));
         [holding, disk_error, obstacle, throttled].into_iter().for_each(|text| text.bound(cuts));
         cuts.list(members, MOST_MEMBERS);

@@ -30,7 +30,7 @@ pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, Service
 pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{
-    Counters, CpuTime, Details, Exit, FirstFiles, Flight, Lack, Logs, MemberReport, ProgramState,
+    Counters, CpuTime, Details, Exit, FailedStop, FirstFiles, Flight, Lack, Logs, MemberReport, ProgramState,
     ReplicaRole, Report, Stopped, Surviving, Usage, kept_folder,
 };
 pub use signature::Signature;

@@ -27,6 +27,8 @@ pub struct Report {
     /// If the program's last stop ended in `SIGKILL`: the revision that began it.
     #[serde(default)]
     pub killed_by: Option<u64>,
+    #[serde(default)]
+    pub failed_stop: Option<FailedStop>,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.
@@ -167,6 +169,15 @@ pub enum ProgramState {
     },
     /// It has ended for good. Its files and logs remain.
     Exited(Exit),
+}
+
+/// The `--stop-cmd` of the program's last stop, if that failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedStop {
+    /// The one that began the stop.
+    pub revision: u64,
+    /// As in "ended with status 1".
+    pub what: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,6 +39,9 @@ pub struct ServiceSpec {
     /// How much of its history archives keep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Duration>,
+    /// A line of shell, which the stop signal waits for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_command: Option<String>,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -64,8 +67,14 @@ impl ServiceSpec {
             ("--keep", !keep.is_empty()),
             ("--archive", self.archive.is_some()),
             ("--stdin", self.program.stdin.is_some()),
+            ("--stop-cmd", self.stop_command.is_some()),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
+    }
+
+    /// Whether it asks for something of which an earlier state version has no record.
+    pub fn needs_state_4(&self) -> bool {
+        self.stop_command.is_some()
     }
 
     /// For the update that brings the program's files.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Assignment, ProgramState, ServiceSpec};
+use model::{Assignment, FailedStop, ProgramState, ServiceSpec};
 use state::{Moment, RecordSink, RecordSource};
 use wire::packet::Headers;
 
@@ -21,6 +21,7 @@ pub struct Visible {
     pub log_end: u64,
     pub revision: u64,
     pub killed_by: Option<u64>,
+    pub failed_stop: Option<FailedStop>,
     /// Unknown to a new primary until its first cut.
     pub disk: DiskUse,
 }
@@ -37,6 +38,7 @@ pub(crate) struct Ledger<F> {
     pub writers: Writers,
     pub has_spoken: bool,
     pub killed_by: Option<u64>,
+    pub failed_stop: Option<FailedStop>,
     /// When the program last started, or this primary did.
     pub started_at: Moment,
     pub restart_delay: Duration,
@@ -60,6 +62,7 @@ impl<F> Ledger<F> {
             writers: Writers::load(saved, assignment.service),
             has_spoken: records::has_spoken(saved),
             killed_by: records::killed_by(saved).filter(|_| !record.is_of_another(assignment.service)),
+            failed_stop: records::failed_stop(saved).filter(|_| !record.is_of_another(assignment.service)),
             started_at: now,
             restart_delay: FIRST_RESTART_DELAY,
             wall_clock: S::wall_clock,
@@ -73,7 +76,8 @@ impl<F> Ledger<F> {
 
     pub fn visible(&self, disk: DiskUse) -> Visible {
         let (state, log_end) = (self.life.state(), self.log.end());
-        Visible { state, log_end, revision: self.record.revision, killed_by: self.killed_by, disk }
+        let (killed_by, failed_stop) = (self.killed_by, self.failed_stop.clone());
+        Visible { state, log_end, revision: self.record.revision, killed_by, failed_stop, disk }
     }
 
     pub fn set_spec(&mut self, spec: ServiceSpec) {
@@ -111,6 +115,7 @@ impl<F> Ledger<F> {
             records::set_spec(records, &self.spec);
         }
         records::set_killed_by(records, self.killed_by);
+        records::set_failed_stop(records, self.failed_stop.as_ref());
         let stop = self.life.stop().map(|stop| &stop.saved);
         if std::mem::replace(&mut self.is_stop_saved, stop.is_some()) || stop.is_some() {
             records::set_stop(records, stop);

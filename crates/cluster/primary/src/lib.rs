@@ -14,6 +14,7 @@
 
 #![forbid(unsafe_code)]
 
+mod commands;
 mod connect_to;
 mod epochs;
 mod farewell;

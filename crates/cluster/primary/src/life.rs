@@ -177,6 +177,7 @@ impl<F> Ledger<F> {
             Life::Stopping(stop) => {
                 let remark = format!("the program was asked to stop, and {}", exit.reason);
                 (stop.saved.ended, self.killed_by) = (Some(exit), stop.saved.killed_by());
+                self.failed_stop = stop.saved.failed_command();
                 self.life.move_stop(Life::Stopped);
                 self.remark(records, &remark);
             }

@@ -109,6 +109,7 @@ impl<F> Ledger<F> {
             Event::Named(ports) => {
                 self.changed |= self.life.stop().is_none() && self.health.note_named(ports)
             }
+            Event::StopCommandFailed(what) => self.note_failed_stop_command(records, what),
             Event::Answer(ticket, outcome) => {
                 let outcome = match outcome.is_bounded() {
                     true => outcome.clone(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use model::bounds::MOST_LETTERS;
-use model::{Logs, ProgramState};
+use model::{FailedStop, Logs, ProgramState};
 use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
@@ -24,6 +24,7 @@ const TIMES: Kind = Kind(164);
 const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
 const KILLED_BY: RecordKey = RecordKey { kind: Kind(171), id: 0, part: 0 };
+const FAILED_STOP: RecordKey = RecordKey { kind: Kind(172), id: 0, part: 0 };
 /// A recovery's successor, and the id by which the other records know the service.
 const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
 /// It is empty, and is there if the last recovery found that the program fails on every try.
@@ -139,6 +140,20 @@ pub(crate) fn set_killed_by(records: &mut (impl RecordSource + RecordSink), revi
         _ if revision == killed_by(records) => {}
         Some(revision) => records.put(KILLED_BY, &revision.to_le_bytes()),
         None => records.delete(KILLED_BY),
+    }
+}
+
+pub fn failed_stop(records: &dyn RecordSource) -> Option<FailedStop> {
+    postcard::from_bytes(records.records(FAILED_STOP.kind).next()?.1).ok()
+}
+
+pub(crate) fn set_failed_stop(records: &mut (impl RecordSource + RecordSink), failure: Option<&FailedStop>) {
+    match failure {
+        _ if failure == failed_stop(records).as_ref() => {}
+        Some(failure) => {
+            records.put(FAILED_STOP, &postcard::to_stdvec(failure).expect("plain data serializes"))
+        }
+        None => records.delete(FAILED_STOP),
     }
 }
 

@@ -4,7 +4,7 @@
 //! goes on where the last one was, whatever its own node has heard from the control plane.
 
 use anyhow::Result;
-use model::{Exit, Intent, ProgramState, ServiceId, ServiceSpec};
+use model::{Exit, FailedStop, Intent, ProgramState, ServiceId, ServiceSpec};
 use operations::{Operation, OperationId, Outcome, Ticket};
 use serde::{Deserialize, Serialize};
 use state::{Moment, RecordSink};
@@ -13,7 +13,7 @@ use crate::grace::{Grace, OUTAGE};
 use crate::health::Cause;
 use crate::ledger::Ledger;
 use crate::life::{FIRST_RESTART_DELAY, Life};
-use crate::{Primary, Sandbox};
+use crate::{Primary, Sandbox, commands, records};
 
 /// What an operator wants, with all of its files on this node.
 pub struct Revision<F> {
@@ -45,16 +45,22 @@ pub(crate) struct SavedStop {
     has_rebased: bool,
     #[serde(default)]
     was_killed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    failure: Option<String>,
 }
 
 impl SavedStop {
     fn new(service: Option<ServiceId>, intent: Intent, spec: ServiceSpec, ended: Option<Exit>) -> Self {
         let begun_by = intent.revision;
-        Self { service, begun_by, intent, spec, ended, has_rebased: false, was_killed: false }
+        Self { service, begun_by, intent, spec, ended, has_rebased: false, was_killed: false, failure: None }
     }
 
     pub fn killed_by(&self) -> Option<u64> {
         self.was_killed.then_some(self.begun_by)
+    }
+
+    pub fn failed_command(&self) -> Option<FailedStop> {
+        Some(FailedStop { revision: self.begun_by, what: self.failure.clone()? })
     }
 
     /// It may have come with an import, or been left by a release that finishes a stop without knowing this record.
@@ -136,8 +142,7 @@ impl<S: Sandbox> Primary<S> {
         } else {
             self.ledger.life = Life::Stopping(stop);
             // That of the program which runs, and not of the one that is to follow it.
-            let signal = self.ledger.spec.program.signal_to_stop();
-            self.take_step(revision, Step::Terminate, Operation::Terminate(signal));
+            self.take_step(revision, Step::Terminate, commands::termination(&self.ledger.spec));
         }
     }
 
@@ -260,6 +265,13 @@ impl<S: Sandbox> Primary<S> {
 }
 
 impl<F> Ledger<F> {
+    pub(crate) fn note_failed_stop_command(&mut self, records: &mut dyn RecordSink, what: &str) {
+        let mut what = what.to_owned();
+        records::shorten(&mut what);
+        self.remark(records, &format!("the stop command {what}, so the stop signal follows"));
+        self.life.stop_mut().into_iter().for_each(|stop| stop.saved.failure = Some(what.clone()));
+    }
+
     /// If that answers the rebase, the files are the new ones from the epoch that is being cut on, or it was refused.
     pub(crate) fn note_answer(&mut self, records: &mut dyn RecordSink, answered: Ticket, outcome: Outcome) {
         let Life::Rebasing { stop, ticket, spec } = &mut self.life else { return };

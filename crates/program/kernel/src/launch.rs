@@ -116,12 +116,16 @@ fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result
         Errno::ENOEXEC => LaunchError::Format(text(name)),
         _ => LaunchError::Program(text(name), errno),
     };
-    cx.install_input().map_err(failed)?;
-    for stream in [Stream::Output, Stream::Error] {
-        cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY).map_err(failed)?;
-    }
+    open_console(cx).and_then(|()| execute(cx, &launch.command, &launch.environment)).map_err(failed)
+}
 
-    execute(cx, &launch.command, &launch.environment).map_err(failed)
+/// As the standard streams of a process that has no descriptor yet.
+pub(crate) fn open_console(cx: &mut Call) -> Result<(), Errno> {
+    cx.install_input()?;
+    for stream in [Stream::Output, Stream::Error] {
+        cx.install(Body::Console(Console::Output(stream)), OpenFlags::WRITE_ONLY)?;
+    }
+    Ok(())
 }
 
 /// Runs a command as a shell would find it.

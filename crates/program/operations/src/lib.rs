@@ -75,6 +75,13 @@ pub enum Operation {
     Terminate(u8),
     /// Sends that signal to each process that would handle it and has not had it, though the main one still runs.
     WidenStop,
+    /// As [`Operation::Terminate`], but the signal waits until a command has ended, or until [`Operation::WidenStop`].
+    /// `otherwise` are the arguments to try if the command can't be started. Only state version 4 can save it.
+    TerminateAfter {
+        command: Command,
+        otherwise: Option<Vec<String>>,
+        signal: u8,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -129,6 +136,8 @@ pub enum Event {
     Named(NamedPorts),
     /// The TCP ports of operators' commands and of checks. It comes before each [`Self::Listening`].
     OutsidersListening(Vec<u16>),
+    /// What has become of the command of an [`Operation::TerminateAfter`], as in "exited with status 1".
+    StopCommandFailed(String),
 }
 
 /// The ports that clients can reach, and whose numbers the program has chosen.

@@ -69,6 +69,7 @@ impl Release {
     fn spec(self) -> ServiceSpec {
         let mut spec = ServiceSpec { restart: RestartPolicy::Always, ..ServiceSpec::default() };
         spec.program.command = vec![if self.ignores_signals { DEAF } else { "server" }.to_owned()];
+        spec.stop_command = self.has_stop_script().then(|| "stop".to_owned());
         spec.program.listing = Some(ContentHash([self.number; 32]));
         spec
     }
@@ -185,6 +186,9 @@ impl World {
             _ if old.ignores_signals => vec![Step::Signalled, Step::Killed, Step::Ended],
             _ => vec![Step::Signalled, Step::Ended],
         };
+        if old.has_stop_script() && change != Change::Start {
+            steps.insert(0, Step::RanScript);
+        }
         (intent.revision, intent.is_removal) = (intent.revision + 1, change == Change::Remove);
         intent.stopped = matches!(change, Change::Stop | Change::Remove);
         if change == Change::Update {

@@ -38,10 +38,17 @@ pub struct Release {
     pub ignores_signals: bool,
 }
 
+impl Release {
+    pub fn has_stop_script(self) -> bool {
+        !self.number.is_multiple_of(2)
+    }
+}
+
 /// What may happen to the program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Started(u8),
+    RanScript,
     Signalled,
     Killed,
     Ended,
@@ -145,7 +152,10 @@ impl Program {
             return;
         }
         match operation {
-            Operation::Terminate(_) => {
+            Operation::Terminate(_) | Operation::TerminateAfter { .. } => {
+                self.deeds
+                    .steps
+                    .extend(matches!(operation, Operation::TerminateAfter { .. }).then_some(Step::RanScript));
                 let ends = self.heap.is_running() && !self.heap.release.ignores_signals;
                 self.heap.ends_at = ends.then(|| now + self.random.random_range(Duration::ZERO..TIME_TO_END));
                 self.deeds.steps.push(Step::Signalled);

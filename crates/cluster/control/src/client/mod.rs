@@ -82,6 +82,8 @@ pub struct Cluster {
     pub show_system_files: fn(Option<u8>),
     /// Is told of each program that a change has had to end with `SIGKILL`.
     pub show_kill: fn(wire::ServiceName),
+    /// With what has become of a service's `--stop-cmd`.
+    pub show_failed_stop: fn(wire::ServiceName, &str),
     /// Is given the rest of a sentence about a service.
     pub show_note: fn(wire::ServiceName, &str),
     trusted: Vec<NodeId>,
@@ -106,6 +108,7 @@ impl Cluster {
             patience: launch::STUCK_AFTER,
             show_system_files: |_| {},
             show_kill: |_| {},
+            show_failed_stop: |_, _| {},
             show_note: |_, _| {},
             trusted: Vec::new(),
         }

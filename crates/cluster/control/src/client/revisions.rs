@@ -17,7 +17,7 @@ use super::{CALL_TIMEOUT, Cluster, POLL, Stock, persist, within};
 use crate::api::{Change, Revision};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
-use crate::health::State;
+use crate::health::{Health, State};
 
 /// How long a primary may take, beyond the program's grace.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -135,10 +135,7 @@ impl Cluster {
                 stock.nodes.clear();
             }
             let health = fleet.health(service);
-            if let Some(revision) = health.killed_by().filter(|revision| *revision > told_until) {
-                (self.show_kill)(name);
-                told_until = revision;
-            }
+            told_until = self.show_stop(name, &health, told_until);
             let stretch = if health.is_serving() { Intent::MOST_STRETCH } else { 1 };
             // Only a primary with a majority knows that a program needs no start.
             let was_to_start = matches!(change, Change::Start) && !has_started;
@@ -186,6 +183,14 @@ impl Cluster {
             }
             sleep(POLL / 2).await;
         }
+    }
+
+    /// Tells what went wrong with a stop that a revision after `told_until` has begun. Gives the last that is told of.
+    fn show_stop(&self, name: wire::ServiceName, health: &Health, told_until: u64) -> u64 {
+        let failure = health.failed_stop().filter(|it| it.revision > told_until);
+        let failed = failure.inspect(|it| (self.show_failed_stop)(name, &it.what)).map(|it| it.revision);
+        let killed = health.killed_by().filter(|it| *it > told_until).inspect(|_| (self.show_kill)(name));
+        killed.max(failed).unwrap_or(told_until)
     }
 
     async fn go_back(
@@ -282,10 +287,8 @@ impl Cluster {
                     .is_none_or(|now| fleet.health(now).revision() >= it.intent.revision)
             };
             for service in stopping.extract_if(.., has_ended) {
-                if fleet.health(&service).killed_by() > Some(finished[&service.id])
-                    && !service.intent.grace.is_zero()
-                {
-                    (self.show_kill)(service.name);
+                if !service.intent.grace.is_zero() {
+                    self.show_stop(service.name, &fleet.health(&service), finished[&service.id]);
                 }
                 self.remove(service.id).await?;
             }

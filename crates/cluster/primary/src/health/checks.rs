@@ -1,15 +1,14 @@
 //! The check that an operator or an image has named: when to make it, and what its outcomes add up to.
 
 use std::net::Ipv4Addr;
-use std::path::Path;
 use std::time::Duration;
 
 use model::{Check, Condition, ProgramSpec, Schedule};
-use operations::Command;
 use operations::health::{Examination, Failure, Probe, Wanted};
 use state::Moment;
 
 use super::TICK;
+use crate::commands;
 
 /// The kernel is asked how a check stands after this long, and then whenever its age has doubled. So no system
 /// call has to look out for it.
@@ -132,19 +131,6 @@ impl Checks {
 }
 
 pub(super) fn probe_for(check: &Check, program: &ProgramSpec, address: Ipv4Addr) -> Option<Probe> {
-    let run = |arguments, otherwise| {
-        let workdir = Path::new("/").join(program.workdir.as_deref().unwrap_or_default());
-        let command = Command {
-            arguments,
-            environment: program.environment(),
-            workdir: workdir.display().to_string(),
-            uid: program.user.uid,
-            gid: program.user.gid,
-            groups: program.account().groups,
-            terminal: None,
-        };
-        Probe::Run { command, otherwise }
-    };
     Some(match check.clone() {
         Check::Off => return None,
         Check::Tcp { port, send, expect } => Probe::Connect {
@@ -159,14 +145,12 @@ pub(super) fn probe_for(check: &Check, program: &ProgramSpec, address: Ipv4Addr)
             let send = format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").into_bytes();
             Probe::Connect { port, send, wanted: Wanted::HttpStatus }
         }
-        Check::Command(words) => run(words, None),
+        Check::Command(words) => {
+            Probe::Run { command: commands::as_program(program, words), otherwise: None }
+        }
         Check::Shell(line) => {
-            let is_plain =
-                line.chars().all(|letter| letter.is_alphanumeric() || " -_./:=,@+".contains(letter));
-            let words = Vec::from_iter(line.split_whitespace().map(str::to_owned));
-            let through_shell = vec!["/bin/sh".to_owned(), "-c".to_owned(), line];
-            // A shell is one more program to load, and an image may have none.
-            if is_plain { run(words, Some(through_shell)) } else { run(through_shell, None) }
+            let (command, otherwise) = commands::of_line(program, &line);
+            Probe::Run { command, otherwise }
         }
     })
 }

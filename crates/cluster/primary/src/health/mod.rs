@@ -23,7 +23,7 @@ use wire::packet::Headers;
 use self::monitor::{Monitor, Past};
 use self::reach::{Outage, Reach};
 use crate::grace::OUTAGE;
-use crate::{Life, Order, Primary, Sandbox, records};
+use crate::{Life, Order, Primary, Sandbox, commands, records};
 
 const RECORD: RecordKey = RecordKey::first(Kind(177));
 const TICK: Duration = Duration::from_secs(1);
@@ -90,7 +90,15 @@ pub(crate) struct Health {
 
 /// The program has been told to stop because it is unhealthy.
 struct Restart {
+    /// When the signal waits no longer for a stop command.
+    signal_at: Option<Moment>,
     kill_at: Option<Moment>,
+}
+
+impl Restart {
+    fn new(now: Moment, spec: &ServiceSpec) -> Self {
+        Self { signal_at: spec.stop_command.is_some().then(|| now + GRACE / 2), kill_at: Some(now + GRACE) }
+    }
 }
 
 impl Health {
@@ -106,7 +114,7 @@ impl Health {
             wake_at: None,
             at_last_tick: Surroundings::default(),
             told_outage: None,
-            restart: saved.is_restarting.then_some(Restart { kill_at: Some(Moment(0) + GRACE) }),
+            restart: saved.is_restarting.then(|| Restart::new(Moment(0), spec)),
             is_silent: saved.is_silent,
             saved,
         }
@@ -284,12 +292,13 @@ impl<S: Sandbox> Primary<S> {
         };
         let step = match &mut health.restart {
             None if restarts => {
-                health.restart = Some(Restart { kill_at: Some(now + GRACE) });
-                Some(Operation::Terminate(ledger.spec.program.signal_to_stop()))
+                health.restart = Some(Restart::new(now, &ledger.spec));
+                Some(commands::termination(&ledger.spec))
             }
             // An operator's stop has a grace of its own.
-            Some(Restart { kill_at }) if ledger.life.stop().is_none() => {
-                kill_at.take_if(|at| *at <= now).map(|_| Operation::KillAll)
+            Some(Restart { signal_at, kill_at }) if ledger.life.stop().is_none() => {
+                let signal = signal_at.take_if(|at| *at <= now).map(|_| Operation::WidenStop);
+                kill_at.take_if(|at| *at <= now).map(|_| Operation::KillAll).or(signal)
             }
             _ => None,
         };

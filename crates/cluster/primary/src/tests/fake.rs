@@ -20,6 +20,8 @@ pub const DEAF: &str = "deaf";
 pub const CRASHING: &str = "crashing";
 /// Its files can't be replaced.
 pub const WRITER: &str = "writer";
+/// A stop command.
+pub const FAILING: &str = "failing";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Kernel {
@@ -77,6 +79,12 @@ impl Fake {
         let kernel = self.kernel.as_mut().unwrap();
         let (name, status, outcome) = match operation {
             Operation::Terminate(_) => ("terminate", (kernel.command != DEAF).then_some(0), Outcome::Done),
+            Operation::TerminateAfter { command, .. } => {
+                if command.arguments == [FAILING] && !kernel.done.contains(&id) {
+                    self.events.push(Event::StopCommandFailed("failed".to_owned()));
+                }
+                ("script", (kernel.command != DEAF).then_some(0), Outcome::Done)
+            }
             Operation::WidenStop => ("widen", None, Outcome::Done),
             Operation::KillAll => ("kill", Some(137), Outcome::Done),
             Operation::Rebase { .. } => {

@@ -11,7 +11,7 @@ use operations::{Operation, OperationId, Outcome};
 use state::{ContentHash, Kind, RecordKey};
 
 use self::bench::Bench;
-use self::fake::{CRASHING, DEAF, MISSING, WRITER};
+use self::fake::{CRASHING, DEAF, FAILING, MISSING, WRITER};
 use crate::{Life, Purpose};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -67,7 +67,8 @@ fn outcome(bench: &mut Bench) -> String {
         ProgramState::Exited(exit) => exit.reason,
         state => format!("{state:?}"),
     };
-    format!("{history}: {state}")
+    let failure = committed.failed_stop.map(|it| format!(" (script {} for {})", it.what, it.revision));
+    format!("{history}: {state}{}", failure.unwrap_or_default())
 }
 
 /// Makes a change with a failover after each number of turns in turn. All must have the `expected` outcome. Returns
@@ -101,6 +102,32 @@ fn a_stop_signals_the_program_once_wherever_a_failover_comes() {
 fn a_program_that_ignores_its_signal_is_killed_once_wherever_a_failover_comes() {
     let expected = "start deaf, terminate, widen, kill: was stopped by SIGKILL, when its grace ran out";
     fail_over_at_each_step(DEAF, stop, expected);
+}
+
+/// It takes effect at once, with no restart.
+fn name_script(bench: &mut Bench, line: &str) {
+    revise(&mut bench.assignment);
+    bench.assignment.spec.stop_command = Some(line.to_owned());
+    bench.pass(SECOND);
+}
+
+#[test]
+fn the_old_programs_stop_command_runs_once_and_its_failure_is_told_wherever_a_failover_comes() {
+    let updating = |bench: &mut Bench| {
+        name_script(bench, "sound");
+        update(bench)
+    };
+    fail_over_at_each_step("old", updating, "start old, script, rebase, start new: Running { restarts: 0 }");
+    let stopping = |bench: &mut Bench| {
+        name_script(bench, FAILING);
+        stop(bench)
+    };
+    let killed = "was stopped by SIGKILL, when its grace ran out";
+    fail_over_at_each_step(
+        DEAF,
+        stopping,
+        &format!("start deaf, script, widen, kill: {killed} (script failed for 2)"),
+    );
 }
 
 #[test]

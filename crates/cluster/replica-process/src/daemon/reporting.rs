@@ -124,6 +124,10 @@ impl Daemon {
             },
             killed_by: primary
                 .map_or_else(|| records::killed_by(service.image()), |it| it.committed().killed_by),
+            failed_stop: primary.map_or_else(
+                || records::failed_stop(service.image()),
+                |it| it.committed().failed_stop.clone(),
+            ),
             unsupported_calls: sandbox.map_or_else(Vec::new, |it| it.unsupported_calls()),
             system_files_percent: None,
             foreign_files: primary.map_or_else(Vec::new, |it| it.foreign_files()),

@@ -4,6 +4,7 @@ mod awaited;
 mod health;
 mod ports;
 mod sessions;
+mod stop_script;
 
 use abi::{SigInfo, Signal};
 use operations::{Event, Operation, OperationId, Outcome, Request};
@@ -33,6 +34,10 @@ state::saved! {
 impl Operator {
     pub fn note_listener_change(&mut self) {
         self.listeners_changed = true;
+    }
+
+    pub fn note_failed_stop_script(&mut self, what: String) {
+        self.events.push(Event::StopCommandFailed(what));
     }
 
     fn remember(&mut self, id: OperationId, outcome: Outcome) {
@@ -79,13 +84,21 @@ impl Kernel {
     fn carry_out(&mut self, host: &mut dyn Host, id: OperationId, operation: Operation) -> Outcome {
         let is_running = self.exit_status().is_none();
         match operation {
-            Operation::Signal(_) | Operation::Terminate(_) | Operation::Exec(_) if !is_running => {
+            Operation::Signal(_)
+            | Operation::Terminate(_)
+            | Operation::TerminateAfter { .. }
+            | Operation::Exec(_)
+                if !is_running =>
+            {
                 refusal("its program is not running")
             }
             Operation::Signal(number) => with_signal(number, |signal| self.signal_program(host, signal)),
             Operation::Terminate(number) => with_signal(number, |signal| self.begin_stop(host, signal)),
+            Operation::TerminateAfter { command, otherwise, signal } => {
+                with_signal(signal, |signal| self.begin_stop_with_script(host, command, otherwise, signal))
+            }
             Operation::WidenStop => {
-                self.widen_stop();
+                self.widen_stop(host);
                 Outcome::Done
             }
             Operation::KillAll => {

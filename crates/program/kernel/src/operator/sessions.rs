@@ -213,7 +213,7 @@ impl Kernel {
             || self.operator.sessions.open.values().any(|session| session.pid == leader)
     }
 
-    /// Notes the end of a process, which may be a command's. Commands don't outlive the program.
+    /// Notes the end of a process, which may be a command's. Only a stop's script outlives the program.
     pub(crate) fn note_end_for_sessions(&mut self, pid: Pid, status: ExitStatus) {
         let open = &mut self.operator.sessions.open;
         if let Some((&id, _)) = open.iter().find(|(_, session)| session.pid == pid && session.exit.is_none())
@@ -222,6 +222,7 @@ impl Kernel {
         }
         if !(open.is_empty() && self.tasks.outsiders.is_empty())
             && self.tasks.system.first_exit.is_some()
+            && !self.runs_stop_script()
             && self.tasks.threads.values().all(|thread| self.is_outsider(thread.pid))
         {
             self.kill_all();

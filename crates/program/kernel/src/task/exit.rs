@@ -44,7 +44,7 @@ impl Call<'_> {
         self.dismantle_thread();
         self.kernel.bury(self.pid, status);
         self.kernel.note_end(part, status);
-        self.kernel.note_end_in_stop(self.pid);
+        self.kernel.note_end_in_stop(self.host, self.pid, status);
         self.kernel.note_end_for_sessions(self.pid, status);
     }
 

@@ -1,6 +1,8 @@
 //! An operator's stop: its signal goes to the [main process](super::main_process), and when that has ended, to those
 //! that are left. The replica keeps the grace, and kills whatever outlasts it.
 //!
+//! With a script, the signal waits for that to end, and goes only to those that the script has not told.
+//!
 //! No process is told twice, since many take a second signal for an order to give up saving.
 
 use std::cell::LazyCell;
@@ -10,7 +12,7 @@ use abi::Signal;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
-use super::{Life, Pid};
+use super::{ExitStatus, Life, Pid};
 use crate::file::{Body, Fd};
 use crate::pipe::Pipe;
 use crate::signal::{ANY_THREAD, DEFAULT_HANDLER};
@@ -21,7 +23,16 @@ state::saved! {
     pub(super) struct Stop {
         /// The living processes that know of the stop. While there is one, [`Pid::INIT`] has a row too.
         told: Table<Pid, Told, 125>,
+        /// It has a row while a script runs.
+        script: Table<u8, Script, 144>,
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Script {
+    pid: Pid,
+    /// Whether the signal still waits for it.
+    is_awaited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,17 +58,49 @@ impl Kernel {
             return;
         }
         self.tasks.stop.told.insert(Pid::INIT, Told { signal, is_main: false });
-        let main = self.main_processes(host);
+        self.tell_main_processes(host, signal);
+    }
+
+    /// For a script that has just been started.
+    pub(crate) fn begin_stop_behind(&mut self, pid: Pid, signal: Signal) {
+        self.tasks.stop.told.insert(Pid::INIT, Told { signal, is_main: false });
+        self.tasks.stop.script.insert(0, Script { pid, is_awaited: true });
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.tasks.stop.is_under_way()
+    }
+
+    pub(crate) fn runs_stop_script(&self) -> bool {
+        !self.tasks.stop.script.is_empty()
+    }
+
+    fn tell_main_processes(&mut self, host: &mut dyn Host, signal: Signal) {
+        let mut main = self.main_processes(host);
+        main.retain(|pid| self.tasks.leader(*pid).is_some());
+        let known = BTreeSet::from_iter(self.tasks.stop.told.keys().copied());
         for pid in if main.len() > 1 { self.without_filters(main, signal) } else { main } {
             self.tasks.stop.told.insert(pid, Told { signal, is_main: true });
-            self.tell_to_stop(pid, signal);
+            if !known.contains(&pid) {
+                self.tell_to_stop(pid, signal);
+            }
         }
+    }
+
+    /// The script has ended, or has had its time.
+    fn go_on_after_script(&mut self, host: &mut dyn Host, failure: Option<String>, signal: Signal) {
+        failure.into_iter().for_each(|what| self.operator.note_failed_stop_script(what));
+        self.tell_main_processes(host, signal);
     }
 
     /// For a stop that is on its way to `SIGKILL`. A shell puts its trap off until its server has ended, which has
     /// heard of nothing. Those that the signal would only kill may be at work for the main process, and are left.
-    pub(crate) fn widen_stop(&mut self) {
+    pub(crate) fn widen_stop(&mut self, host: &mut dyn Host) {
         let Some(signal) = self.tasks.stop.signal() else { return };
+        if self.tasks.stop.script.get(&0).is_some_and(|it| it.is_awaited) {
+            self.tasks.stop.script[0].is_awaited = false;
+            self.go_on_after_script(host, Some("took over half of the grace".to_owned()), signal);
+        }
         let is_due = |&pid: &Pid| {
             !self.tasks.stop.told.contains_key(&pid) && !self.is_outsider(pid) && self.expects(pid, signal)
         };
@@ -74,6 +117,7 @@ impl Kernel {
     /// Nothing is going to kill what an earlier stop has left.
     pub fn forget_stop(&mut self) {
         self.tasks.stop.told.remove_range(Pid(0)..=Pid(i32::MAX));
+        self.tasks.stop.script.remove(&0);
     }
 
     /// A script may pass the signal on.
@@ -97,10 +141,22 @@ impl Kernel {
         }
     }
 
-    pub(super) fn note_end_in_stop(&mut self, pid: Pid) {
+    pub(super) fn note_end_in_stop(&mut self, host: &mut dyn Host, pid: Pid, status: ExitStatus) {
         let Some(signal) = self.tasks.stop.signal() else { return };
-        let told = &mut self.tasks.stop.told;
-        if told.remove(&pid).is_some_and(|it| it.is_main) || !told.values().any(|it| it.is_main) {
+        let was_main = self.tasks.stop.told.remove(&pid).is_some_and(|it| it.is_main);
+        match self.tasks.stop.script.get(&0).copied() {
+            Some(script) if script.pid == pid => {
+                self.tasks.stop.script.remove(&0);
+                if script.is_awaited {
+                    let failure =
+                        (status.code() != 0).then(|| format!("ended with status {}", status.code()));
+                    self.go_on_after_script(host, failure, signal);
+                }
+            }
+            Some(script) if script.is_awaited => return,
+            _ => {}
+        }
+        if was_main || !self.tasks.stop.told.values().any(|it| it.is_main) {
             self.left_to_tell(signal).into_iter().for_each(|pid| self.tell_to_stop(pid, signal));
         }
     }

@@ -1,8 +1,9 @@
 //! Which processes a stop tells, and with which signal.
 
 use std::fs;
+use std::process::Stdio;
 
-use super::three_nodes;
+use super::{three_nodes, with_a_failover};
 use crate::harness::await_value;
 
 /// Counts the signals that it gets in half a second, and says so before it saves.
@@ -61,4 +62,49 @@ fn a_paused_server_behind_a_shell_that_puts_off_its_trap_is_told_within_the_grac
     cluster.ok("stop app");
     cluster.ok("cp app:/tmp/state state");
     assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), "[15]");
+}
+
+#[test]
+fn a_stop_command_runs_once_through_a_failover_and_the_signal_follows_whatever_becomes_of_it() {
+    let cluster = three_nodes();
+    fs::write(cluster.scratch("server"), SERVER).unwrap();
+    let tell = "kill -USR1 2; while kill -0 2; do sleep 0.05; done";
+    // Each with its grace, what the server then has got, and the warning.
+    let cases = [
+        (
+            "outlives",
+            format!("echo begun; until test -e /tmp/go; do sleep 0.05; done; {tell}; sleep 0.2; echo ended"),
+            "1h",
+            "[10]",
+            "",
+        ),
+        ("hasty", "kill 2".into(), "1h", "[15]", ""),
+        ("fails", "echo no; exit 3".into(), "1h", "[15]", "ended with status 3"),
+        ("missing", "/no/such stop".into(), "1h", "[15]", "ended with status 127"),
+        ("hangs", "sleep 1000".into(), "6s", "[15]", "took over half of the grace"),
+    ];
+    let lines = cases.each_ref().map(|(name, script, ..)| {
+        format!("{name} --stop-cmd '{script}' --copy server:/server -- /usr/bin/python3 /server\n")
+    });
+    fs::write(cluster.scratch("fleet"), lines.concat()).unwrap();
+    cluster.ok("apply -f fleet");
+    let log = |name: &str| cluster.ok(&format!("logs {name}"));
+    cases.iter().for_each(|(name, ..)| drop(await_value(|| log(name), |log| log.contains("up\n"))));
+    let stops = cases.each_ref().map(|(name, _, grace, ..)| {
+        let mut stop = cluster.command(&format!("stop {name} --grace {grace}"));
+        stop.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    await_value(|| log("outlives"), |log| log.contains("begun\n"));
+    with_a_failover(&cluster, "outlives", |kill| kill());
+    cluster.ok("cp server outlives:/tmp/go");
+    for ((name, _, _, signals, warning), stop) in cases.iter().zip(stops) {
+        let output = stop.wait_with_output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && stderr.contains(warning), "{name}: {stderr}");
+        assert_eq!(cluster.status(name).stop_command_failure.unwrap_or_default(), *warning, "{name}");
+        cluster.ok(&format!("cp {name}:/tmp/state state"));
+        assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), *signals, "{name}");
+    }
+    let log = log("outlives");
+    assert_eq!(["begun\n", "ended\n"].map(|word| log.matches(word).count()), [1, 1], "{log}");
 }
