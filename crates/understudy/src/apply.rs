@@ -165,8 +165,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let new = Services::from_iter(
             now.services.values().filter(|it| !fleet.services.contains_key(&it.id)).map(|it| (it.name, it)),
         );
-        let steps =
-            entries.iter().filter_map(|entry| Some(entry.step(new.get(&entry.options.name)?, &entry.spec)));
+        let steps = entries.iter().filter_map(|entry| {
+            Some(entry.step(new.get(&entry.options.name).filter(|it| !it.is_staged())?, &entry.spec))
+        });
         rollout.await_health(&Vec::from_iter(steps)).await
     })
 }
@@ -233,7 +234,8 @@ async fn compare(
                 *spec = options.spec_around(options.program.with_files_of(&holder.program, inputs)?)?;
             }
             keys.resolve(cluster, (service, &old.program), references, &mut spec.program).await?;
-            spec.program.tree = old.program.tree;
+            // Only `start` and `stop --staged` move an address.
+            (spec.program.tree, spec.program.is_staged) = (old.program.tree, old.program.is_staged);
             if *refresh_system {
                 system_files::refresh(cluster, fleet, service, &mut spec.program, began).await?;
             }
@@ -293,7 +295,7 @@ async fn show(
             () if outdated.restarts(fleet) => {
                 ("restart", "would restart, and lose its memory and connections")
             }
-            () if old.same_program(spec) || service.intent.stopped => {
+            () if old.same_program(spec) || service.is_idle() => {
                 ("update", "would be updated, with no restart")
             }
             () => ("update-and-start", "would be updated, and start again"),

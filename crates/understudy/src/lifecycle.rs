@@ -25,6 +25,19 @@ pub struct Arguments {
     grace: Grace,
 }
 
+#[derive(clap::Args)]
+pub struct StopArguments {
+    /// Give its address back too, so that another machine can have it. `start` takes it again
+    #[arg(long)]
+    staged: bool,
+    #[command(flatten)]
+    services: Arguments,
+}
+
+pub fn stop(home: &Home, StopArguments { staged, services }: StopArguments) -> Result<()> {
+    main(home, if staged { Change::Stage } else { Change::Stop }, services)
+}
+
 #[derive(clap::Args, Clone, Copy)]
 pub struct Grace {
     /// How long a program has to end, with any --stop-cmd, before SIGKILL; a bare number is in seconds [default: 10s, or as
@@ -35,18 +48,24 @@ pub struct Grace {
 
 pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace }: Arguments) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
-    let verb = match change {
-        Change::Stop => "is stopped",
-        Change::Restart => "is restarted",
-        _ => "is started",
-    };
     with_cluster(home, async |cluster| {
         if selector.is_given() {
             names.extend(selector.services(&cluster.fleet(Scope::All).await?)?.iter().map(|it| it.name));
         }
         let change_one = async |name| {
             let survey = cluster.survey(Scope::Service(name)).await?;
-            cluster.change(&survey.fleet, survey.service(name)?, change.clone(), grace.grace, &blobs).await?;
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            match change {
+                Change::Stage => cluster.stage(fleet, service, grace.grace, &blobs).await?,
+                _ => cluster.change(fleet, service, change.clone(), grace.grace, &blobs).await?,
+            }
+            let verb = match change {
+                Change::Stage => &format!("is staged, and no gateway has {}", service.address),
+                Change::Stop => "is stopped",
+                Change::Restart if service.is_staged() => "is still staged",
+                Change::Restart => "is restarted",
+                _ => "is started",
+            };
             println!("{name} {verb}");
             anyhow::Ok(())
         };

@@ -119,8 +119,8 @@ enum Command {
     Spec(spec::Arguments),
     /// End services' programs, with SIGTERM and then SIGKILL; their addresses and files are kept
     #[command(after_help = "Example:\n  understudy stop --grace 1m db")]
-    Stop(lifecycle::Arguments),
-    /// Start the programs of services that are stopped or have exited, with the files that they left
+    Stop(lifecycle::StopArguments),
+    /// Start the programs of services that are staged, stopped or have exited, with the files that they left
     #[command(after_help = "Example:\n  understudy start db")]
     Start(lifecycle::Arguments),
     /// Stop services' programs, and start them again
@@ -240,7 +240,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Cp(arguments) => cp::main(&home()?, arguments),
         Command::Dump(arguments) => dump::main(&home()?, arguments),
         Command::Kill(arguments) => kill::main(&home()?, arguments),
-        Command::Stop(arguments) => lifecycle::main(&home()?, Change::Stop, arguments),
+        Command::Stop(arguments) => lifecycle::stop(&home()?, arguments),
         Command::Start(arguments) => lifecycle::main(&home()?, Change::Start, arguments),
         Command::Restart(arguments) => lifecycle::main(&home()?, Change::Restart, arguments),
         Command::Update(arguments) => update::main(&home()?, arguments),

@@ -51,6 +51,9 @@ pub struct ServiceOptions {
     /// The service's address, in the cluster's service network or an added one [default: the next that is free]
     #[arg(long, value_name = "IPV4")]
     pub address: Option<std::net::Ipv4Addr>,
+    /// Give it its copies and reserve its address, but run nothing and take no route until `understudy start`
+    #[arg(long)]
+    staged: bool,
     #[command(flatten)]
     pub policies: Policies,
     #[command(flatten)]
@@ -130,7 +133,7 @@ impl ServiceOptions {
             ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
         self.policies.apply_to(&mut spec)?;
         self.paths.apply_to(&mut spec.named_paths);
-        spec.millicores = self.program.millicores;
+        (spec.millicores, spec.program.is_staged) = (self.program.millicores, self.staged);
         Ok(spec)
     }
 
@@ -156,11 +159,17 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         println!("{name} has already finished: `understudy logs {name}` shows its output");
         return Ok(());
     }
-    println!(
-        "{name} is protected at {address}: primary {}, backups {}",
-        cell(status.primary),
-        cell(status.backups)
-    );
+    if status.staged {
+        println!(
+            "{name} is staged, and takes `cp` and `exec`. `understudy start {name}` takes {address}, and runs it"
+        );
+    } else {
+        println!(
+            "{name} is protected at {address}: primary {}, backups {}",
+            cell(status.primary),
+            cell(status.backups)
+        );
+    }
     publish
         .iter()
         .zip(listeners)

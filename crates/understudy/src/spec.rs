@@ -186,6 +186,7 @@ impl Line {
             stdin,
             identity: MachineIdentity { hostname, mac_address, sysctls },
             origins: Origins { image: image_name, copies, keeps_owners },
+            is_staged,
             user: _,
             copies: _,
             hard_links: _,
@@ -199,6 +200,7 @@ impl Line {
         self.add("disk", disk.map(size));
         self.add("cpu-features", cpu_features.as_ref().map(|names| names.join(",")));
         self.0.extend(forbids_patches.then(|| "--no-patching".to_owned()));
+        self.0.extend(is_staged.then(|| "--staged".to_owned()));
         self.add("stop-signal", stop_signal);
         self.add("pid-file", pid_file);
         self.add("stdin", stdin);

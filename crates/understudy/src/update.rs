@@ -145,6 +145,7 @@ async fn update_one(
     let outcome = match () {
         () if (new, reserve) == (old, service.reserve) => "has those options already",
         () if new.same_program(old) => "is updated",
+        () if service.is_staged() => "is updated, and still staged",
         () if service.intent.stopped => "is updated, and still stopped",
         () => "is updated and restarted",
     };
@@ -210,7 +211,8 @@ impl Reviser<'_> {
             ),
             program => program?,
         };
-        spec.millicores = program.millicores.or(spec.millicores);
+        (spec.millicores, spec.program.is_staged) =
+            (program.millicores.or(spec.millicores), old.program.is_staged);
         program.apply_to(&mut spec.program, program.read_image(inputs, blobs)?, inputs, blobs)?;
         unset.iter().try_for_each(|key| unset_variable(*name, &mut spec.program, key))?;
         let doubtful = if *undo { Vec::new() } else { doubtful_changes(&old.program, &spec.program, unset) };

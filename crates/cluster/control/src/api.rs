@@ -116,6 +116,8 @@ pub enum Change {
     Stop,
     Restart,
     Remove,
+    /// Gives back the address of a service that is stopped. A [`Change::Start`] takes it.
+    Stage,
     Update {
         spec: Box<ServiceSpec>,
         reserve: u64,
@@ -148,10 +150,10 @@ pub fn check_fixed_options(
             service.name
         ));
     }
-    fleet.require_known_options(service.name, new)?;
-    if new.needs_state_4() && service.placement.state_version < state::StateVersion(4) {
+    check_known_options(fleet, service, new)?;
+    if old.program.is_staged != new.program.is_staged {
         return Err(format!(
-            "{} still saves its state as release 0.3 does, and can't have that yet: try again once it is protected",
+            "{} has just been staged or started by another command: try again",
             service.name
         ));
     }
@@ -171,4 +173,16 @@ pub fn check_fixed_options(
         "{} can't change {what}: copy its files out with `understudy cp`, and run it anew",
         service.name
     ))
+}
+
+/// Refuses an option that a node, or the service's saved state, is too old for.
+pub fn check_known_options(fleet: &Fleet, service: &Service, new: &ServiceSpec) -> Result<(), String> {
+    fleet.require_known_options(service.name, new)?;
+    if new.needs_state_4() && service.placement.state_version < state::StateVersion(4) {
+        return Err(format!(
+            "{} still saves its state as release 0.3 does, and can't have that yet: try again once it is protected",
+            service.name
+        ));
+    }
+    Ok(())
 }

@@ -23,6 +23,9 @@ pub struct ServiceStatus {
     pub name: ServiceName,
     pub address: Ipv4Addr,
     pub state: State,
+    /// Whether it has no route, and runs no program, until it is started.
+    #[serde(default)]
+    pub staged: bool,
     #[serde(default)]
     pub health: ProgramHealth,
     /// Why it is not healthy, in words that follow its name.
@@ -97,7 +100,7 @@ impl ProgramHealth {
     /// With the reason.
     fn of(health: &Health, service: &Service) -> (Self, Option<String>) {
         match (health.program(), health.condition()) {
-            _ if service.intent.stopped => (Self::Unknown, None),
+            _ if service.is_idle() => (Self::Unknown, None),
             (ProgramState::Exited(exit), _) if exit.status != 0 => {
                 (Self::Unhealthy, Some(exit.reason.clone()))
             }
@@ -241,6 +244,12 @@ impl ServiceStatus {
                 if service.intent.stopped { "stopping" } else { "being updated or restarted" }.to_owned(),
             );
         }
+        if service.is_staged() {
+            reasons.push(match fleet.announcers.get(&service.id) {
+                Some(gateways) => format!("staged, though {} may still announce it", gateways.join(" and ")),
+                None => "staged".to_owned(),
+            });
+        }
         if fleet.unconfirmed.contains(&service.id) {
             reasons.insert(0, UNCONFIRMED.to_owned());
         }
@@ -254,6 +263,7 @@ impl ServiceStatus {
         }
         let (program_health, health_reason) = ProgramHealth::of(&health, service);
         Self {
+            staged: service.is_staged(),
             health: program_health,
             health_reason,
             reachable,

@@ -68,13 +68,14 @@ impl ServiceSpec {
             ("--archive", self.archive.is_some()),
             ("--stdin", self.program.stdin.is_some()),
             ("--stop-cmd", self.stop_command.is_some()),
+            ("--staged", self.program.is_staged),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 
     /// Whether it asks for something of which an earlier state version has no record.
     pub fn needs_state_4(&self) -> bool {
-        self.stop_command.is_some()
+        self.stop_command.is_some() || self.program.is_staged
     }
 
     /// For the update that brings the program's files.
@@ -102,8 +103,8 @@ impl ServiceSpec {
                 other.files(),
                 other.forbids_patches,
             )
-            && one.identity == other.identity
             && one.stdin == other.stdin
+            && (&one.identity, one.is_staged) == (&other.identity, other.is_staged)
     }
 }
 
@@ -156,6 +157,9 @@ pub struct ProgramSpec {
     pub identity: crate::MachineIdentity,
     #[serde(default, skip_serializing_if = "is_default")]
     pub origins: Origins,
+    /// It gets its files, and takes commands beside it, but is not run.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_staged: bool,
 }
 
 /// Where a program's files came from, on its operator's machine. Only `understudy spec` has a use for it.

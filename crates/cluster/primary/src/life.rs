@@ -179,7 +179,9 @@ impl<F> Ledger<F> {
                 (stop.saved.ended, self.killed_by) = (Some(exit), stop.saved.killed_by());
                 self.failed_stop = stop.saved.failed_command();
                 self.life.move_stop(Life::Stopped);
-                self.remark(records, &remark);
+                if !self.spec.program.is_staged {
+                    self.remark(records, &remark);
+                }
             }
             _ => {}
         }

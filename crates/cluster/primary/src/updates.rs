@@ -244,7 +244,12 @@ impl<S: Sandbox> Primary<S> {
             (true, false) => {
                 match sandbox.restart()? {
                     Ok(()) => {
-                        ledger.remark(sandbox.records_mut(), "the program starts again");
+                        let remark = if ledger.spec.program.is_staged {
+                            "the service is staged"
+                        } else {
+                            "the program starts again"
+                        };
+                        ledger.remark(sandbox.records_mut(), remark);
                         ledger.restart_delay = FIRST_RESTART_DELAY;
                         ledger.note_start(now, 0, if is_same { Cause::Restart } else { Cause::NewProgram });
                     }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use model::{Fence, GatewayId, NodeId, Recovery};
 
-use crate::Digest;
+use crate::{Digest, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Machine {
@@ -64,6 +64,11 @@ impl Acknowledgements {
         };
         all.retain(|machine| !self.has_saved(*machine, record));
         all
+    }
+
+    /// The gateways that may still announce the address of a staged service. Another machine may have it once there are none.
+    pub fn may_announce(&self, staged: &Record) -> BTreeSet<Machine> {
+        if staged.is_withdrawal() { self.awaited(&Fence::Gateways, staged.digest()) } else { BTreeSet::new() }
     }
 
     /// For the old service's suspension before a copy is taken, and for the suspended successor before it goes live.

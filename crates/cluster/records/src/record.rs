@@ -114,6 +114,25 @@ impl Record {
         next
     }
 
+    /// The next generation, which gives the address back or takes it.
+    pub fn staged(&self, is_staged: bool) -> Self {
+        let mut next = self.next(self.state());
+        next.placement.standing.is_staged = is_staged;
+        next
+    }
+
+    /// Whether a gateway that holds it draws the address's packets to itself.
+    pub fn is_announced(&self) -> bool {
+        matches!(self.state(), RecordState::Live | RecordState::Suspended)
+            && !self.placement.standing.is_staged
+    }
+
+    /// Whether it is staged, and an earlier generation may not have been. Gateways acknowledge such a record. The
+    /// first generation is pending, so a fleet that is staged from its founding costs them nothing.
+    pub fn is_withdrawal(&self) -> bool {
+        self.placement.standing.is_staged && self.generation() > 2
+    }
+
     /// It keeps the generation, so a service that has moved on out of touch outlives the removal of an old record.
     pub fn tombstone(&self) -> Self {
         let mut tombstone = self.clone();
@@ -121,7 +140,7 @@ impl Record {
         if standing.state == RecordState::Pending {
             standing.replaces.clear();
         }
-        (standing.state, standing.recovery) = (RecordState::Removed, None);
+        (standing.state, standing.recovery, standing.is_staged) = (RecordState::Removed, None, false);
         tombstone.placement.signature = None;
         tombstone
     }

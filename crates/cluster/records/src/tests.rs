@@ -157,3 +157,15 @@ fn a_name_that_is_used_again_and_again_always_replaces_its_last_bearer() {
         registry.listing.claims.insert(new.id, new.tombstone().claim());
     }
 }
+
+#[test]
+fn a_staged_record_reads_back_whole_and_never_as_a_state_that_the_last_release_knows() {
+    for state in [RecordState::Pending, RecordState::Live, RecordState::Suspended] {
+        for is_staged in [false, true] {
+            let standing = Standing { state, is_staged, ..Standing::default() };
+            let bytes = postcard::to_stdvec(&standing).unwrap();
+            assert_eq!(postcard::from_bytes::<Standing>(&bytes).unwrap(), standing);
+            assert_eq!(postcard::from_bytes::<RecordState>(&bytes).ok(), (!is_staged).then_some(state));
+        }
+    }
+}

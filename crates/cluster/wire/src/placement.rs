@@ -71,10 +71,13 @@ impl Credentials {
     fn signed_label(&self, service: ServiceId, placement: &Placement) -> Option<Label> {
         let Signature(bytes) = placement.signature.as_ref()?;
         let ((certificate, signature, label), rest) = postcard::take_from_bytes::<Proof>(bytes).ok()?;
-        let Standing { state, replaces, recovery, is_import: _, connect_to: _ } = &placement.standing;
+        let Standing { state, is_staged, replaces, recovery, is_import: _, connect_to: _ } =
+            &placement.standing;
         let is_whole = match rest {
             [WHOLE] => true,
-            [] if *state == RecordState::Live && replaces.is_empty() && recovery.is_none() => false,
+            [] if *state == RecordState::Live && !is_staged && replaces.is_empty() && recovery.is_none() => {
+                false
+            }
             _ => return None,
         };
         let signer =
@@ -165,7 +168,8 @@ mod tests {
         let traced = [("kv", 1), ("kv", 2), ("db", 1)]
             .map(|(name, host)| control.can_trace_as(SERVICE, known_as(name, host), &signed));
         assert_eq!(traced, [true, false, false]);
-        let changes: [fn(&mut Placement); 11] = [
+        let changes: [fn(&mut Placement); 12] = [
+            |it| it.standing.is_staged = true,
             |it| it.standing.state = RecordState::Suspended,
             |it| it.standing.replaces.extend([(ServiceId(1), 1)]),
             |it| it.standing.connect_to.push("any".parse().unwrap()),
@@ -193,7 +197,9 @@ mod tests {
         placement.signature =
             Some(Signature(postcard::to_stdvec(&(control.chain()[0], signature, label)).unwrap()));
         assert!(control.can_trace(SERVICE, &placement) && !covers_whole_record(placement.signature.as_ref()));
-        placement.standing.state = RecordState::Removed;
+        placement.standing.is_staged = true;
+        assert!(!control.can_trace(SERVICE, &placement));
+        (placement.standing.state, placement.standing.is_staged) = (RecordState::Removed, false);
         assert!(!control.can_trace(SERVICE, &placement));
     }
 

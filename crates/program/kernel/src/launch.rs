@@ -39,6 +39,8 @@ pub struct Launch {
     pub stdin: Option<model::Stdin>,
     /// Whether its processes' ids go on from the last run's, so that an old pid file names none of them.
     pub takes_new_ids: bool,
+    /// Whether only the files are readied. Operators' commands can then be run until a stop, as beside a program.
+    pub is_staged: bool,
 }
 
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
@@ -89,6 +91,9 @@ impl Kernel {
         let launched = run_first_program(&mut cx, launch, is_renamed);
         if launched.is_err() {
             cx.end_process(ExitStatus::Exited(127));
+        } else if launch.is_staged {
+            cx.end_process(ExitStatus::Exited(0));
+            self.set_staged(true);
         }
         launched
     }
@@ -105,6 +110,9 @@ fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result
     if is_renamed {
         // The program may have put anything in the place of /etc/hosts.
         let _ = fs::change_own_name(cx, launch.address, launch.address, &launch.hostname);
+    }
+    if launch.is_staged {
+        return Ok(());
     }
     cx.kernel.await_pid_file(cx.host, launch.pid_file.as_deref());
 

@@ -188,6 +188,7 @@ impl World {
             nodes,
             connect_to: Vec::new(),
             state: record.state(),
+            is_staged: record.placement.standing.is_staged,
         }));
         if edge.routed.replace(id) != Some(id) {
             (edge.let_out, edge.told, edge.knew) = Default::default();

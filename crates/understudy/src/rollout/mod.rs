@@ -115,7 +115,7 @@ impl Step<'_> {
     }
 
     pub fn starts_program(&self) -> bool {
-        !self.old.same_program(self.new) && !self.service.intent.stopped
+        !self.old.same_program(self.new) && !self.service.is_idle()
     }
 
     /// Whether an earlier command has asked for it.
@@ -249,7 +249,7 @@ impl<'a> Rollout<'a> {
         ) || self.fleet.health(service).is_excused();
         step.starts_program()
             || step.is_retrial()
-            || !service.intent.stopped && step.is_recorded()
+            || !service.is_idle() && step.is_recorded()
             || self.fleet.may_be_running(service)
                 && (step.changes_checks() || is_well && (step.narrows() || self.pace.is_given()))
     }

@@ -29,7 +29,7 @@ impl Step<'_> {
         let not_passed = self.service.history.probation.as_ref().filter(|it| it.verdict != Verdict::Passed);
         let is_risky = self.starts_program() || self.changes_checks() || self.narrows();
         let is_at_risk = not_passed.is_some_and(|it| is_risky || it.spec == SpecDigest::of(self.new));
-        !self.service.intent.stopped && (self.is_unsettled() || is_at_risk)
+        !self.service.is_idle() && (self.is_unsettled() || is_at_risk)
     }
 
     /// What a later command needs to judge this step, which is about to be taken. `service` is as it is now.
@@ -79,7 +79,7 @@ impl<'a> Rollout<'a> {
         let has_risks =
             self.steps.iter().any(|it| self.is_watched(it) && self.fleet.may_be_running(it.service));
         let matters = |it: &&Step| {
-            !it.service.intent.stopped && (it.is_unsettled() || has_risks && it.service.has_been_updated())
+            !it.service.is_idle() && (it.is_unsettled() || has_risks && it.service.has_been_updated())
         };
         // A new label mends nothing, and no trial follows it.
         let unjudged = |it: &&Step| it.service.has_lost_its_verdict() && !self.is_watched(it);

@@ -16,7 +16,6 @@ mod identity;
 mod images;
 mod increments;
 mod machine;
-mod machines;
 mod makers;
 mod moved_pages;
 mod open_bugs;
@@ -27,6 +26,7 @@ mod programs;
 mod racing;
 mod resets;
 mod restoring;
+mod roots;
 mod segments;
 mod servers;
 mod strays;
@@ -71,7 +71,6 @@ fn main() {
         images::all(),
         increments::all(),
         machine::all(),
-        machines::all(),
         makers::all(),
         moved_pages::all(),
         open_bugs::all(),
@@ -81,6 +80,7 @@ fn main() {
         racing::all(),
         resets::all(),
         restoring::all(),
+        roots::all(),
         segments::all(),
         servers::all(),
         strays::all(),

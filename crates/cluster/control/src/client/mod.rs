@@ -24,6 +24,7 @@ mod resizing;
 mod resuming;
 mod revisions;
 mod specs;
+mod staging;
 mod survey;
 mod trees;
 mod waits;

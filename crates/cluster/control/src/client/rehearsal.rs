@@ -108,7 +108,7 @@ impl Fleet {
     pub fn may_be_running(&self, service: &Service) -> bool {
         let health = self.health(service);
         let has_exited = matches!(health.program(), model::ProgramState::Exited(_));
-        !(service.intent.stopped || has_exited && health.revision() >= service.intent.revision)
+        !(service.is_idle() || has_exited && health.revision() >= service.intent.revision)
     }
 }
 

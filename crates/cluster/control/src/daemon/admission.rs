@@ -77,6 +77,14 @@ fn place(
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
+        if contents.program.is_staged {
+            fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
+            api.parts.borrow().with_gateways(&fleet.gateways).require_staging(*name)?;
+        } else if old.is_some_and(Service::is_staged) {
+            return Err(Failure::Refused(format!(
+                "{name} is staged, and that backup would take its address: `understudy start` or `rm` it first"
+            )));
+        }
         let cpu =
             fleet.cpu_for(restoration.map_or(&contents.program.cpu_features, |it| &it.seen_cpu).as_deref());
         let mut placement = planner
@@ -93,6 +101,7 @@ fn place(
             .map_err(|why: Refusal| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
         (placement.standing.state, placement.standing.is_import) =
             (RecordState::Pending, admission.is_import);
+        placement.standing.is_staged = contents.program.is_staged;
         let address = match old.filter(|it| Some(it.address) == *choice) {
             Some(old) => old.address,
             None => addresses.take(*name, *choice).map_err(Failure::Refused)?,

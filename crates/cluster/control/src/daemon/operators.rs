@@ -80,6 +80,11 @@ impl Api {
         fleet.successors = fleet.services.extract_if(.., |_, it| it.predecessor().is_some()).collect();
         let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
         fleet.recoveries = suspended.map(|it| (it.id, recovery::explain(&mirror, it))).collect();
+        let announcers = fleet.services.values().filter(|it| it.is_staged()).map(|it| {
+            let gateways = mirror.fleet.acknowledgements.may_announce(&it.record());
+            (it.id, Vec::from_iter(gateways.iter().map(ToString::to_string)))
+        });
+        fleet.announcers = announcers.filter(|(_, gateways)| !gateways.is_empty()).collect();
         let revoked = view.credentials.revoked().holders().into_iter().filter_map(|it| it.node());
         fleet.revoked = revoked.filter(|node| fleet.nodes.contains_key(node)).collect();
         fleet.parts = self.parts.borrow().with_gateways(&fleet.gateways);

@@ -104,6 +104,7 @@ impl Probe {
                 rank: None,
                 path: None,
                 warnings: Vec::new(),
+                knows_staging: None,
             },
             misses: 0,
             connection: None,
@@ -148,6 +149,7 @@ impl Probe {
         let answer = connection.get::<serde_json::Value>(path).await;
         self.part.is_unready = answer.is_err() && role == Role::Gateway;
         let answer = answer?;
+        self.part.knows_staging = (role == Role::Gateway).then(|| answer["protocol"].as_u64() >= Some(7));
         self.part.path =
             answer["path"].as_str().map(|it| it.chars().filter(|it| !it.is_control()).take(200).collect());
         let rank = serde_json::from_value::<gateway::Rank>(answer["rank"].clone());

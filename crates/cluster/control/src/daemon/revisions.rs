@@ -9,7 +9,7 @@ use model::{RecordState, Replicas, ServiceId, ServiceSpec};
 use super::api::Api;
 use super::changes::Changes;
 use super::mirror::Mirror;
-use crate::api::{Change, Revision, check_fixed_options};
+use crate::api::{Change, Revision, check_fixed_options, check_known_options};
 use crate::fleet::{Placement, Service, SpecDigest};
 use crate::https::Failure;
 use crate::placement::{Planner, TIME_TO_KILL};
@@ -43,6 +43,9 @@ pub async fn revise(
     let revised = view.change(None, |mirror, changes| match mirror.fleet.services.get(&id) {
         Some(service) if service.history.last_change != revision.token => {
             let current = current.as_ref().filter(|_| Some(&service.spec) == digest.as_ref());
+            if matches!(revision.change, Change::Stage) {
+                api.parts.borrow().with_gateways(&mirror.fleet.gateways).require_staging(service.name)?;
+            }
             apply(mirror, service, current, &revision, changes).map(Some)
         }
         None => mirror.require_removed(id).map(|()| None).map_err(Failure::refused),
@@ -68,12 +71,25 @@ fn apply(
     } else if before.intent.revision != revision.after && !is_removal {
         return Err(Failure::Refused(format!("{name} has just been changed by another command: try again")));
     }
+    let was_staged = before.is_staged() || current.is_some_and(|it| it.program.is_staged);
+    match revision.change {
+        Change::Stage if !before.is_idle() => {
+            return Err(Failure::Refused(format!(
+                "{name} has just been started by another command: try again"
+            )));
+        }
+        Change::Stage => service = restaged(mirror, before, current, true, changes)?,
+        Change::Start if was_staged => service = restaged(mirror, before, current, false, changes)?,
+        _ => {}
+    }
     let intent = &mut service.intent;
     intent.is_removal = is_removal;
     match &revision.change {
         // Whether it has exited is for the caller to find out, from the nodes: reports are late.
-        Change::Start if !intent.stopped => return Ok(service),
-        Change::Start | Change::Restart => (intent.stopped, intent.run) = (false, intent.run + 1),
+        Change::Start if !intent.stopped && !was_staged => return Ok(service),
+        Change::Start | Change::Restart | Change::Stage => {
+            (intent.stopped, intent.run) = (false, intent.run + 1)
+        }
         Change::Stop => intent.stopped = true,
         Change::Remove => (intent.stopped, service.history.remove_by) = (true, Some(removal_due(grace))),
         Change::Update { spec, reserve, .. } => {
@@ -116,6 +132,30 @@ fn apply(
     super::probations::follow(before, current, &revision.change, &mut service);
     changes.put_service(fleet, &service);
     changes.release_specs_given_up(fleet, before, &service);
+    Ok(service)
+}
+
+/// Its spec tells the primary, and its record the gateways. This is no update, so none is undone to it.
+fn restaged(
+    Mirror { fleet, .. }: &Mirror,
+    before: &Service,
+    current: Option<&ServiceSpec>,
+    is_staged: bool,
+    changes: &mut Changes,
+) -> Result<Service, Failure> {
+    let name = before.name;
+    let mut spec = current.cloned().ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
+    if before.state() != RecordState::Live {
+        return Err(Failure::Refused(format!(
+            "{name} is getting its copies: see `understudy status {name}`, and try again"
+        )));
+    }
+    fleet.require_undisputed(before).map_err(Failure::refused)?;
+    spec.program.is_staged = is_staged;
+    check_known_options(fleet, before, &spec).map_err(Failure::Refused)?;
+    let service =
+        Service { spec: SpecDigest::of(&spec), ..before.with_record(before.record().staged(is_staged)) };
+    changes.put_spec(&service.spec, &spec).map_err(Failure::refused)?;
     Ok(service)
 }
 

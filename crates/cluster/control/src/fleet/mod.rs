@@ -51,6 +51,9 @@ pub struct Fleet {
     /// Nor is this: what each recovery waits for, in words.
     #[serde(default)]
     pub recoveries: BTreeMap<ServiceId, String>,
+    /// Nor is this: the gateways that have yet to give up a staged service's address.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub announcers: BTreeMap<ServiceId, Vec<String>>,
     /// The pending successors, which operators' commands don't find among `services`.
     #[serde(default)]
     pub successors: BTreeMap<ServiceId, Service>,
@@ -196,6 +199,7 @@ impl Fleet {
             parts: self.parts.clone(),
             successors: self.successors.clone(),
             recoveries: self.recoveries.clone(),
+            announcers: self.announcers.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
             expired: self.expired.clone(),
             unconfirmed: self.unconfirmed.clone(),

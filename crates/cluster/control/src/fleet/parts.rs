@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::{GatewayId, Role};
 
 use super::node::NodeState;
+use crate::https::Failure;
 use crate::order::natural_order;
 
 const NO_SPACE: &str = "NOSPACE";
@@ -35,6 +36,9 @@ pub struct Part {
     /// What a gateway's operator should mend.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// Whether a gateway was of release 0.4 or later when it last answered, if it ever has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knows_staging: Option<bool>,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -62,12 +66,30 @@ impl Parts {
                 rank: known.get(name.as_str()).and_then(|it| it.rank.clone()),
                 path: known.get(name.as_str()).and_then(|it| it.path.clone()),
                 warnings: known.get(name.as_str()).map(|it| it.warnings.clone()).unwrap_or_default(),
+                knows_staging: known.get(name.as_str()).and_then(|it| it.knows_staging),
             }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();
         let mut parts = Vec::from_iter(gateways.iter().map(gateway).chain(others));
         parts.sort_by_cached_key(|part| natural_order(&part.name));
         Self(parts)
+    }
+
+    /// A gateway of release 0.3 can't read a staged record, and would follow etcd no further.
+    pub fn require_staging(&self, service: wire::ServiceName) -> Result<(), Failure> {
+        let Some(gateway) = self.of(Role::Gateway).find(|it| it.knows_staging != Some(true)) else {
+            return Ok(());
+        };
+        let refusal = format!(
+            "{service} can't be staged yet, since gateway {} is not known to be of release 0.4 or later: upgrade and start \
+             it first, or `understudy forget` it if it is gone",
+            gateway.name
+        );
+        match (gateway.knows_staging, gateway.state) {
+            // It is about to be asked.
+            (None, NodeState::Up) => Err(Failure::Unavailable(anyhow::anyhow!(refusal))),
+            _ => Err(Failure::Refused(refusal)),
+        }
     }
 
     /// Whether it is known that no client can reach any service.

@@ -112,6 +112,15 @@ impl Service {
         self.state() == RecordState::Pending
     }
 
+    pub fn is_staged(&self) -> bool {
+        self.placement.standing.is_staged
+    }
+
+    /// Whether its operator wants no program to run.
+    pub fn is_idle(&self) -> bool {
+        self.intent.stopped || self.is_staged()
+    }
+
     /// The service that it is to replace, while it is the pending successor of a recovery. Users see only that one.
     pub fn predecessor(&self) -> Option<ServiceId> {
         self.placement.standing.recovery.as_ref().filter(|_| self.is_pending()).map(|it| it.of)

@@ -176,10 +176,15 @@ impl Following {
     fn acknowledged(&self, routes: &Routes) -> BTreeSet<Digest> {
         let removals =
             self.vacated.keys().filter_map(|id| Some((*id, self.listed.removed.get(id)?.generation())));
+        let withdrawals = routes.read(|table| {
+            let held = table.iter().zip(table.claims());
+            BTreeSet::from_iter(held.filter(|(record, _)| record.is_withdrawal()).map(|(_, it)| it.digest))
+        });
         let [saved, obeyed] = [&routes.saved, &routes.obeyed].map(|table| {
             let table = table.borrow();
-            let suspensions =
-                table.claims().filter(|it| it.state == RecordState::Suspended).map(|it| it.digest);
+            let is_awaited =
+                |it: &&Claim| it.state == RecordState::Suspended || withdrawals.contains(&it.digest);
+            let suspensions = table.claims().filter(is_awaited).map(|it| it.digest);
             let removals = removals.clone().filter(|(id, up_to)| table.has_removed(*id, *up_to));
             BTreeSet::from_iter(
                 suspensions.chain(removals.map(|(id, up_to)| Digest::of_tombstone(id, up_to))),

@@ -172,10 +172,8 @@ fn lines_of(table: &Table<Record>) -> Vec<gateway::Service> {
         // A successor's own nodes hold it back until it is live. Its first packets are resets, which nothing sends again.
         let state =
             if placement.standing.recovery.is_some() { RecordState::Live } else { placement.standing.state };
-        (
-            address,
-            gateway::Service { id, address, nodes, connect_to: placement.standing.connect_to.clone(), state },
-        )
+        let (connect_to, is_staged) = (placement.standing.connect_to.clone(), placement.standing.is_staged);
+        (address, gateway::Service { id, address, nodes, connect_to, state, is_staged })
     };
     BTreeMap::from_iter(removed.into_iter().chain(in_force).map(line)).into_values().collect()
 }
@@ -185,6 +183,7 @@ struct Health {
     #[serde(flatten)]
     counters: Counters,
     rank: gateway::Rank,
+    protocol: u32,
     path: String,
     warnings: Vec<gateway::Warning>,
 }
@@ -202,7 +201,7 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
         match answer {
             Ok(Some(counters)) if is_ready => {
                 let counters = Counters { rejected: counters.rejected + https::rejected(), ..counters };
-                Ok(Health { counters, rank, path, warnings })
+                Ok(Health { counters, rank, protocol: wire::Protocol::newest().version, path, warnings })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }

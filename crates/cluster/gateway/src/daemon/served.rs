@@ -28,15 +28,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Served {
     network: Ipv4Net,
-    /// Of the services that are not removed.
+    /// Of the services that are neither removed nor staged.
     pub addresses: Arc<BTreeSet<Ipv4Addr>>,
     has_further: bool,
 }
 
 impl Served {
     pub fn new<'a>(network: Ipv4Net, services: impl IntoIterator<Item = &'a Service>) -> Self {
-        let addresses =
-            BTreeSet::from_iter(services.into_iter().filter(|it| !it.is_removed()).map(|it| it.address));
+        let addresses = BTreeSet::from_iter(
+            services.into_iter().filter(|it| !it.is_removed() && !it.is_staged).map(|it| it.address),
+        );
         let has_further = addresses.iter().any(|it| !network.contains(it));
         Self { network: network.trunc(), addresses: Arc::new(addresses), has_further }
     }

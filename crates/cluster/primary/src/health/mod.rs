@@ -263,7 +263,10 @@ impl<S: Sandbox> Primary<S> {
         }
         let health = &mut ledger.health;
         let Some(now) = health.advance(now, self.is_paused, is_out) else { return false };
-        if !matches!(ledger.life, Life::Running { .. }) || health.restart.is_some() {
+        if !matches!(ledger.life, Life::Running { .. })
+            || health.restart.is_some()
+            || ledger.spec.program.is_staged
+        {
             health.monitor.note_end(now);
         }
         sandbox.take_findings().for_each(|finding| health.monitor.hear(now, finding));

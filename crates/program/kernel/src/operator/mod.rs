@@ -92,6 +92,16 @@ impl Kernel {
             {
                 refusal("its program is not running")
             }
+            Operation::Signal(_) if self.is_staged() => {
+                refusal("it is staged, and so has no program to signal")
+            }
+            Operation::Terminate(_) | Operation::TerminateAfter { .. } | Operation::KillAll
+                if self.is_staged() =>
+            {
+                self.set_staged(false);
+                self.kill_all();
+                Outcome::Done
+            }
             Operation::Signal(number) => with_signal(number, |signal| self.signal_program(host, signal)),
             Operation::Terminate(number) => with_signal(number, |signal| self.begin_stop(host, signal)),
             Operation::TerminateAfter { command, otherwise, signal } => {

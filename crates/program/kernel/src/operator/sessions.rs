@@ -222,7 +222,7 @@ impl Kernel {
         }
         if !(open.is_empty() && self.tasks.outsiders.is_empty())
             && self.tasks.system.first_exit.is_some()
-            && !self.runs_stop_script()
+            && !(self.runs_stop_script() || self.is_staged())
             && self.tasks.threads.values().all(|thread| self.is_outsider(thread.pid))
         {
             self.kill_all();

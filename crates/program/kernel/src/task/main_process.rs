@@ -26,6 +26,8 @@ state::saved! {
         ending: Table<u8, Ending, 58>,
         /// Those that the program itself has told to end, as a server does its workers before it exits.
         dismissed: Table<Pid, (), 126>,
+        /// It has a row while there is no program, and yet none has ended.
+        staged: Table<u8, (), 145>,
     }
 }
 
@@ -86,8 +88,9 @@ impl Main {
 /// Whether a saved program has ended or is sure to, or has a process that is crashing. It loads only a few rows.
 pub fn is_ending(records: &dyn RecordSource) -> Result<bool, LoadError> {
     const THREADS: Kind = Kind(9);
-    Ok(records.records(THREADS).next().is_none()
-        || Main::load(records)?.ending.get(&0).is_some_and(|it| it.weight == Weight::Final)
+    let main = Main::load(records)?;
+    Ok(main.staged.is_empty() && records.records(THREADS).next().is_none()
+        || main.ending.get(&0).is_some_and(|it| it.weight == Weight::Final)
         || Crashes::load(records)?.has_any())
 }
 
@@ -105,6 +108,17 @@ impl Kernel {
     /// The one that this run began with. Another may be the one that matters.
     pub(crate) fn first_process(&self) -> Pid {
         self.tasks.main.first.get(&0).copied().unwrap_or(Pid::FIRST)
+    }
+
+    pub(crate) fn is_staged(&self) -> bool {
+        !self.tasks.main.staged.is_empty()
+    }
+
+    pub(crate) fn set_staged(&mut self, is_staged: bool) {
+        match is_staged {
+            true => _ = self.tasks.main.staged.insert(0, ()),
+            false => _ = self.tasks.main.staged.remove(&0),
+        }
     }
 
     /// Sends a signal from outside.

@@ -274,7 +274,8 @@ pub(crate) fn call_name(number: u32) -> String {
 impl Kernel {
     /// How the program ended, once no process is left.
     pub fn exit_status(&self) -> Option<ExitStatus> {
-        let first = self.tasks.system.first_exit.filter(|_| self.tasks.threads.is_empty())?;
+        let first =
+            self.tasks.system.first_exit.filter(|_| self.tasks.threads.is_empty() && !self.is_staged())?;
         Some(self.tasks.main.status().unwrap_or(first))
     }
 

@@ -14,6 +14,7 @@ pub const SCRATCH_SIZE: u64 = 0x2_0000;
 pub fn launch() -> Launch {
     Launch {
         takes_new_ids: true,
+        is_staged: false,
         pid_file: None,
         stdin: Some(model::Stdin::Open),
         groups: Vec::new(),

@@ -12,6 +12,7 @@ mod identity;
 mod inside;
 mod joining;
 mod last_saves;
+mod moving_in;
 mod out_of_touch;
 mod overlapping;
 mod own_files;

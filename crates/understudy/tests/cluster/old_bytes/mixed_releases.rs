@@ -89,3 +89,19 @@ fn a_new_primary_undoes_nothing_of_an_old_ones_and_each_hears_gateways_through_t
     primary(&cluster);
     assert_served_without(&new);
 }
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn no_service_is_staged_or_stopped_for_that_beside_an_old_gateway() {
+    let cluster = start_with_new("nodes g1");
+    for command in ["run old --staged -- sleep 600", "stop recorder --staged"] {
+        let refusal = || {
+            let output = cluster.command(command).output().unwrap();
+            assert!(!output.status.success(), "{command}");
+            String::from_utf8(output.stderr).unwrap()
+        };
+        // Until the control daemons have heard from all others, one of those may be named.
+        crate::harness::await_value(refusal, |it| it.contains("gateway g2 is not known"));
+    }
+    assert_eq!(cluster.status("recorder").exit_status, None);
+}

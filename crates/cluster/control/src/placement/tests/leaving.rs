@@ -145,6 +145,7 @@ fn maintenance_is_refused_if_it_would_stop_etcd_or_the_last_gateway() {
         rank: Default::default(),
         path: None,
         warnings: Vec::new(),
+        knows_staging: None,
     };
     let places = [(Role::Etcd, 1), (Role::Etcd, 2), (Role::Etcd, 3), (Role::Gateway, 4), (Role::Gateway, 5)];
     let mut parts = Parts(places.map(part).into());

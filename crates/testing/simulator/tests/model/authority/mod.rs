@@ -1,4 +1,4 @@
-//! Who answers at one address: records, founding and recovery, with the product's own merge and decisions.
+//! Who answers at one address: records, founding, staging and recovery, with the product's own merge and decisions.
 //!
 //! Any record that was ever signed may reach any machine at any time, or never, and an acknowledgement may reach
 //! control however late. That covers partitions, restarts, and controllers that stall or crash. Raft and leases have
@@ -17,7 +17,8 @@ use self::real::{
     merged,
 };
 
-const FIRST: Short = Short { id: 0, generation: 1, state: LIVE, replaces: [0; IDS], origin: None };
+const FIRST: Short =
+    Short { id: 0, generation: 1, state: LIVE, replaces: [0; IDS], origin: None, is_staged: false };
 const LAST_GATEWAY: usize = MACHINES - 1;
 
 /// Each takes one rule out.
@@ -37,12 +38,20 @@ enum Flaw {
     ReusesAddressAtOnce,
     DropsTombstoneWhilePending,
     EmptyEtcdIsNew,
+    GivesBackAtOnce,
+    SuccessorIsNotStaged,
+    StagesInTheSameGeneration,
 }
 
 /// Each happens once, at any time, or never.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Event {
     Run,
+    /// While another machine has the address.
+    RunStaged,
+    /// The operator takes the address off that machine first.
+    Start,
+    Stage,
     /// Without a word to the service's nodes.
     Remove,
     RemoveSuccessor,
@@ -107,6 +116,10 @@ struct State {
     successors: u8,
     faithful: u8,
     removed: u8,
+    /// Whether a machine outside the cluster has the address.
+    is_elsewhere: bool,
+    /// Whether a command waits to give it back.
+    is_giving_back: bool,
     is_wrong: bool,
 }
 
@@ -122,6 +135,9 @@ enum Step {
     Found(Progress),
     Recover(Circumstances),
     Finish,
+    /// The command that staged it has returned.
+    GiveBack,
+    Announce(usize, Short),
     /// A live record's service answers through a gateway, without one of the first service's holders.
     Answer {
         record: Short,
@@ -156,7 +172,7 @@ impl State {
         after.inspect(|it| replaces[usize::from(it.id)] = it.generation);
         let id = Some(self.ids).filter(|id| usize::from(*id) < IDS)?;
         self.ids += 1;
-        Some(Short { id, generation: 1, state: PENDING, replaces, origin: None })
+        Some(Short { id, generation: 1, state: PENDING, replaces, origin: None, is_staged: false })
     }
 }
 
@@ -180,12 +196,23 @@ impl Authority {
         let Etcd { record, listed, is_lost, .. } = state.etcd;
         let live = record.filter(|it| it.state == LIVE);
         match event {
-            Event::Run => {
+            Event::Start | Event::Stage => {
+                let is_staged = event == Event::Stage;
+                let old = live.filter(|it| it.is_staged != is_staged)?;
+                // Only this model has a service that is live in its first generation.
+                let next =
+                    Short { generation: old.generation.max(2), ..old }.changed(|it| it.staged(is_staged));
+                let is_same = is_staged && self.has(Flaw::StagesInTheSameGeneration);
+                state.etcd.record = state.sign(if is_same { Short { is_staged, ..old } } else { next });
+                (state.is_elsewhere, state.is_giving_back) = (false, is_staged);
+            }
+            Event::Run | Event::RunStaged => {
                 let is_withdrawn = |it| {
                     self.has(Flaw::ReusesAddressAtOnce) || self.heard(state, it).is_saved_by_all_gateways()
                 };
                 (!is_lost && record.is_none_or(|it| it.state == REMOVED && is_withdrawn(it))).then_some(())?;
-                let pending = state.new_service(record)?;
+                state.is_elsewhere = event == Event::RunStaged;
+                let pending = Short { is_staged: state.is_elsewhere, ..state.new_service(record)? };
                 self.place(state, pending);
                 state.etcd.tombstone = record.filter(|_| !self.has(Flaw::DropsTombstoneWhilePending));
             }
@@ -244,7 +271,11 @@ impl Authority {
             }
             founding::Step::StartOver => {
                 self.discard(state, pending);
-                let again = Short { replaces: pending.replaces, ..state.new_service(None)? };
+                let again = Short {
+                    replaces: pending.replaces,
+                    is_staged: pending.is_staged,
+                    ..state.new_service(None)?
+                };
                 self.place(state, again);
             }
         }
@@ -284,7 +315,8 @@ impl Authority {
                 let new = state.new_service(Some(old))?;
                 state.successors |= 1 << new.id;
                 state.faithful |= 1 << new.id;
-                Some(Short { origin: Some(origin), ..new })
+                let is_staged = old.is_staged && !self.has(Flaw::SuccessorIsNotStaged);
+                Some(Short { origin: Some(origin), is_staged, ..new })
             }
             Decision::Commit(mut record) => {
                 if self.has(Flaw::ReplacesEveryGeneration) {
@@ -383,13 +415,19 @@ impl Model for Authority {
                 }
             }
             Some(Short { state: REMOVED, .. }) => steps.extend((NODES..MACHINES).map(Step::Acknowledge)),
+            Some(Short { is_staged: true, .. }) if state.is_giving_back => {
+                steps.extend((NODES..MACHINES).map(Step::Acknowledge).chain([Step::GiveBack]))
+            }
             _ => {}
+        }
+        for &record in state.signed.iter().filter(|it| state.is_elsewhere && it.is_announced()) {
+            steps.extend((NODES..MACHINES).map(|gateway| Step::Announce(gateway, record)));
         }
         for (index, machine) in state.machines.iter().enumerate() {
             let others = machine.held.into_iter().flatten().filter(|it| Some(*it) != state.etcd.record);
             steps.extend(others.map(|record| Step::Reclaim(index, record)));
         }
-        for &record in state.signed.iter().filter(|it| it.state == LIVE) {
+        for &record in state.signed.iter().filter(|it| it.state == LIVE && !it.is_staged) {
             for without in 0..if record.id == 0 { NODES } else { 1 } {
                 steps.extend((NODES..MACHINES).map(|gateway| Step::Answer { record, gateway, without }));
             }
@@ -439,6 +477,15 @@ impl Model for Authority {
                     state.signed.iter().any(|it| it.state == LIVE && ![0, live.id].contains(&it.id));
                 next.etcd.record = next.sign(live);
             }
+            Step::GiveBack => {
+                (self.heard(state, etcd.record?).is_given_back() || self.has(Flaw::GivesBackAtOnce))
+                    .then_some(())?;
+                (next.is_elsewhere, next.is_giving_back) = (true, false);
+            }
+            Step::Announce(gateway, record) => {
+                next.deliver(gateway, record)?;
+                next.is_wrong = true;
+            }
             Step::Answer { record, gateway, without } => self.answer(&mut next, record, gateway, without)?,
         }
         // Two states are one if they differ only in acknowledgements that control can never ask for again, or in
@@ -458,13 +505,14 @@ impl Model for Authority {
             Property::always("safe", |model: &Self, state: &State| {
                 !state.is_wrong && !model.stays_suspended(state)
             }),
-            Property::sometimes("a later service answers", |_, state: &State| {
-                state
-                    .machines
-                    .iter()
-                    .map(|it| it.last_speaker)
-                    .chain([state.last_speaker])
-                    .any(|id| id > Some(0))
+            Property::sometimes("a later service answers, or another machine does", |_, state: &State| {
+                state.is_elsewhere
+                    || state
+                        .machines
+                        .iter()
+                        .map(|it| it.last_speaker)
+                        .chain([state.last_speaker])
+                        .any(|id| id > Some(0))
             }),
         ]
     }

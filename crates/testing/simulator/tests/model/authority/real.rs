@@ -31,6 +31,7 @@ pub struct Short {
     /// By id. Generations begin at 1.
     pub replaces: [u8; IDS],
     pub origin: Option<Origin>,
+    pub is_staged: bool,
 }
 
 /// Only service 0 is ever recovered.
@@ -85,6 +86,7 @@ impl Short {
                 standing.replaces.get(&ServiceId(id as u64)).map_or(0, |it| *it as u8)
             }),
             origin: standing.recovery.as_deref().map(Origin::of),
+            is_staged: standing.is_staged,
         }
     }
 
@@ -92,6 +94,7 @@ impl Short {
         let replaced = (0..).map(ServiceId).zip(self.replaces.map(u64::from)).filter(|(_, up_to)| *up_to > 0);
         let standing = Standing {
             state: STATES[usize::from(self.state)],
+            is_staged: self.is_staged,
             replaces: replaced.collect(),
             recovery: self.origin.map(|origin| origin.in_full().into()),
             ..Standing::default()
@@ -104,6 +107,10 @@ impl Short {
             address: Ipv4Addr::new(10, 0, 0, 1),
             placement: Placement { generation, members, standing, ..Placement::default() },
         }
+    }
+
+    pub fn is_announced(self) -> bool {
+        self.in_full().is_announced()
     }
 
     pub fn changed(self, change: impl Fn(&Record) -> Record) -> Self {
@@ -157,6 +164,10 @@ impl Heard {
 
     pub fn is_saved_by_all_gateways(self) -> bool {
         self.acknowledgements().awaited(&Fence::Gateways, self.record.in_full().digest()).is_empty()
+    }
+
+    pub fn is_given_back(self) -> bool {
+        self.acknowledgements().may_announce(&self.record.in_full()).is_empty()
     }
 
     /// [`recovery::finish`].

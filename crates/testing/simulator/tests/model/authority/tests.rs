@@ -53,6 +53,24 @@ fn one_service_answers_at_an_address_that_is_given_out_or_used_again() {
 }
 
 #[test]
+fn no_gateway_announces_an_address_that_another_machine_has_whatever_befalls_one_machine() {
+    for fault in [AddGateway, WipeGateway, WipeNode, RollBackNode, WipeEtcd] {
+        assert_safe(vacant(&[RunStaged, Start, Stage, fault]));
+        assert_safe(taken(&[Stage, Recover, Start, fault]));
+        assert_safe(taken(&[Remove, RunStaged, Start, fault]));
+    }
+    assert_safe(taken(&[Move, Stage, Start, Stage]));
+    assert_safe(taken(&[Stage, RestoreEtcd]));
+}
+
+#[test]
+fn each_rule_of_staging_is_needed() {
+    assert_needed(Flaw::GivesBackAtOnce, taken(&[Stage]));
+    assert_needed(Flaw::StagesInTheSameGeneration, taken(&[Stage]));
+    assert_needed(Flaw::SuccessorIsNotStaged, taken(&[Stage, Recover]));
+}
+
+#[test]
 fn each_rule_of_recovery_is_needed() {
     assert_needed(Flaw::CopiesBeforeTheFence, taken(&[Recover]));
     assert_needed(Flaw::ReplacesEveryGeneration, taken(&[Recover, Abort, RestoreEtcd]));
@@ -77,7 +95,10 @@ fn each_rule_of_founding_is_needed() {
 /// `docs/fault-model.md` says why no machine that takes part can tell these from health.
 #[test]
 fn the_stated_limits_are_real() {
-    let limits: [&[Event]; 9] = [
+    let limits: [&[Event]; 12] = [
+        &[Stage, RollBackGateway],
+        &[Stage, ForgetLivingGateway],
+        &[Stage, RestoreEtcd, WipeGateway],
         &[Recover, RollBackGateway],
         &[Recover, ForgetLivingGateway],
         &[Recover, RollBackNode, RollBackNode],

@@ -1,0 +1,85 @@
+//! A whole machine moves in by the manual's page, and out again.
+
+use std::fs;
+use std::process::Command;
+
+use control::health::State;
+
+use super::{three_nodes, with_a_failover};
+use crate::harness::{TestCluster, assert_went_well, await_value};
+
+const PAGE: &str = include_str!("../../../../../docs/moving-in.md");
+
+/// Its server tells what its data has, and only its stop script saves.
+const MACHINE: &str = r#"
+    mkdir -p old/bin old/etc/init.d old/etc/crontabs old/run old/var/log old/var/lib data
+    cp /bin/busybox old/bin
+    for name in sh ls cat cut crond syslogd logger nc start-stop-daemon; do ln -s busybox old/bin/$name; done
+    printf 'root:x:0:0::/:/bin/sh\ndispatch:x:120:120::/:/bin/sh\n' > old/etc/passwd
+    echo 'dispatch:x:120:' > old/etc/group
+    echo '0 3 * * * logger night' > old/etc/crontabs/root
+    script() {
+        printf '#!/bin/sh\nit="-p /run/%s.pid"\ncase $1 in\nstart) start-stop-daemon -Sbm $it %s;;\n' $1 "$2" > old/etc/init.d/$1
+        printf 'stop) %s; start-stop-daemon -K $it;;\nesac\n' "$3" >> old/etc/init.d/$1
+        chmod +x old/etc/init.d/$1
+    }
+    script rsyslog '-a /bin/syslogd -- -n; until logger up && busybox grep -qs up /var/log/messages; do :; done' :
+    script cron '-a /bin/crond -- -f -l 0 -c /etc/crontabs' :
+    script dispatch '-c dispatch -a /bin/nc -- -ll -p 7000 -e cat /var/lib/dispatch/trucks' 'echo saved >> /var/lib/dispatch/trucks'
+    tar -C old -czf root.tar.gz .
+    echo seven > data/trucks && chmod 600 data/trucks && chown -R 120:120 data
+"#;
+
+fn routes(cluster: &TestCluster) -> [String; 3] {
+    ["clients", "g1", "g2"]
+        .map(|it| cluster.ok(&format!("dev exec --on {it} -- ip route show root 172.20.0.0/16")))
+}
+
+fn assert_staged(cluster: &TestCluster) {
+    assert!(cluster.await_state("depot", State::Protected).staged);
+    await_value(|| routes(cluster), |routes| routes.iter().all(String::is_empty));
+    let names = cluster.ok("exec depot -- sh -c 'cut -d\" \" -f2 /proc/[0-9]*/stat'");
+    assert!(!["(nc)", "(crond)", "(syslogd)"].iter().any(|it| names.contains(it)), "{names}");
+}
+
+fn assert_serves(cluster: &TestCluster, trucks: &str) {
+    let ask = || cluster.command("dev exec -- busybox nc -w 2 172.20.5.17 7000").output().unwrap().stdout;
+    await_value(|| String::from_utf8(ask()).unwrap(), |answer| answer == trucks);
+}
+
+#[test]
+fn a_machine_moves_in_by_the_manual_and_has_its_address_only_between_start_and_going_back() {
+    let cluster = three_nodes();
+    assert_went_well(
+        Command::new("sh").args(["-ec", MACHINE]).current_dir(cluster.scratch("")).output().unwrap(),
+    );
+    let page = PAGE.replace("\\\n", "");
+    let mut lines = page.lines().filter_map(|line| line.strip_prefix("    understudy "));
+    let mut follow = |start: &str| cluster.ok(lines.next().filter(|it| it.starts_with(start)).expect(start));
+
+    follow("network add");
+    follow("run");
+    assert!(follow("exec").contains("dispatch"));
+    follow("cp");
+    cluster.refused("kill depot", "it is staged");
+    fs::write(cluster.scratch("fleet"), cluster.ok("spec").replace("--staged", "--env SITE=west")).unwrap();
+    cluster.ok("apply -f fleet");
+    cluster.ok("restart depot");
+    with_a_failover(&cluster, "depot", |kill| kill());
+    assert_staged(&cluster);
+
+    follow("start");
+    assert_serves(&cluster, "seven\n");
+    await_value(
+        || cluster.ok("exec depot -- sh -c 'cat /var/log/messages; :'"),
+        |log| log.contains("user:root entry"),
+    );
+    cluster.ok("update depot --undo --allow-restart");
+    assert_serves(&cluster, "seven\nsaved\n");
+
+    follow("stop");
+    assert_staged(&cluster);
+    follow("cp");
+    assert_eq!(fs::read_to_string(cluster.scratch("back/trucks")).unwrap(), "seven\nsaved\nsaved\n");
+    assert_eq!(lines.next(), None);
+}
