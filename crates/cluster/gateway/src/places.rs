@@ -13,13 +13,15 @@ pub enum Queue {
     Rings,
     /// Another thread has passed it on.
     Mail,
+    /// A service of the same thread has sent it, so it has waited in none of the others.
+    Services,
 }
 
 #[derive(Default)]
 pub(crate) struct Places {
     last: Moment,
-    /// When a request was last read from the device's segments, the rings, the mail and the device's datagrams.
-    requests: [Moment; 4],
+    /// When a request was last read from the device's segments, the rings, the mail, the services and the device's datagrams.
+    requests: [Moment; 5],
 }
 
 impl Places {
