@@ -20,8 +20,6 @@ const PERIOD: Nanos = nanos(Duration::from_secs(15));
 const LAG_DECAY: Nanos = 4;
 /// What has piled up during a standstill comes within this time.
 const BURST: Nanos = nanos(Duration::from_millis(50));
-/// A gateway that is sent nothing shows no round trip, so none is awaited for longer.
-const FIRST_TRIP: Nanos = nanos(Duration::from_secs(1));
 
 #[derive(Clone, Copy)]
 pub(crate) struct PeerClock {
@@ -118,9 +116,9 @@ impl PeerClock {
         if self.is_trip_confirmed { self.shortest_trip + 2 * lag.max(0) } else { 0 }
     }
 
-    /// Whether a message that came then was among its first. Until a round trip, all of those may have been held up.
-    pub fn was_new(&self, arrived: Nanos) -> bool {
-        arrived < self.first_heard + if self.has_round_trip() { BURST } else { FIRST_TRIP }
+    /// For how long even its quickest message may have been held up, if its path is known to take `path`.
+    pub fn unexplained(&self, path: Nanos) -> Nanos {
+        if self.is_trip_confirmed { 0 } else { (self.shortest_trip - path).max(0) }
     }
 
     pub fn has_round_trip(&self) -> bool {

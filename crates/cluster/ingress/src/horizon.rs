@@ -12,7 +12,9 @@ use std::time::Duration;
 use sabotage::Bug;
 use serde::{Deserialize, Serialize};
 use state::{Journey, Kind, Moment, Postmark, RecordKey, RecordSink, RecordSource};
+use wire::GatewayId;
 
+use crate::HARMLESS;
 use crate::clock::{DRIFT, PeerClock};
 use crate::compat::v3;
 use crate::time::{LONG_AGO, Nanos, moment, nanos, reading, span};
@@ -28,7 +30,10 @@ const MAX_SESSIONS: usize = 256;
 const SAVED_SESSIONS: usize = 4;
 
 struct Session {
+    gateway: GatewayId,
     clock: PeerClock,
+    /// Whether it has been asked for a round trip of its own.
+    is_timed: bool,
     /// By that clock: the latest date of its input that has gone in, and the latest place.
     newest: Nanos,
     last_place: Nanos,
@@ -62,6 +67,8 @@ pub(crate) struct Horizon {
     inherited: Vec<Saved>,
     is_saved: bool,
     has_v3_records: bool,
+    /// By session: the latest that the roughly dated requests of a replay can have come. That counts once it is through.
+    unsettled: BTreeMap<u64, Nanos>,
 }
 
 /// What input has gone in ahead of a segment.
@@ -76,7 +83,7 @@ pub(crate) enum Ahead {
 impl Horizon {
     pub fn load(now: Nanos, records: &dyn RecordSource) -> Self {
         let has_v3_records = v3::has_records(records);
-        let saved = records.records(RECORD.kind).next().filter(|_| !has_v3_records);
+        let saved = records.records(RECORD.kind).find(|(key, _)| *key == RECORD && !has_v3_records);
         Self {
             began: now,
             sessions: BTreeMap::new(),
@@ -85,6 +92,7 @@ impl Horizon {
             inherited: saved.and_then(|it| postcard::from_bytes(it.1).ok()).unwrap_or_default(),
             is_saved: false,
             has_v3_records,
+            unsettled: BTreeMap::new(),
         }
     }
 
@@ -125,7 +133,13 @@ impl Horizon {
         records.put(RECORD, &postcard::to_stdvec(&saved).expect("plain data serializes"));
     }
 
-    pub fn note_message(&mut self, now: Nanos, postmark: Postmark, made_after: Option<Nanos>) {
+    pub fn note_message(
+        &mut self,
+        now: Nanos,
+        gateway: GatewayId,
+        postmark: Postmark,
+        made_after: Option<Nanos>,
+    ) {
         if self.sessions.len() > MAX_SESSIONS
             && let Some((&silent, _)) = self.sessions.iter().min_by_key(|(_, it)| it.clock.heard)
         {
@@ -136,7 +150,14 @@ impl Horizon {
             let saved = self.inherited.iter().find(|it| it.session == postmark.session);
             let [newest, last_place] =
                 saved.map_or([LONG_AGO; 2], |it| [it.newest, it.last_place].map(reading));
-            Session { clock: PeerClock::new(now), newest, last_place, last_turn: LONG_AGO }
+            Session {
+                gateway,
+                clock: PeerClock::new(now),
+                is_timed: false,
+                newest,
+                last_place,
+                last_turn: LONG_AGO,
+            }
         });
         let known = (clock.has_round_trip(), clock.trip(0) / TICK);
         clock.note_message(now, reading(postmark.at), made_after);
@@ -147,6 +168,16 @@ impl Horizon {
         if let Some(session) = self.sessions.get_mut(&postmark.session) {
             session.clock.note_round_trip(reading(postmark.at), asked);
         }
+    }
+
+    pub fn gateway(&self, postmark: Postmark) -> Option<GatewayId> {
+        Some(self.sessions.get(&postmark.session)?.gateway)
+    }
+
+    /// Says once of a session that its dates are too wide, and that a round trip which begins now would narrow them.
+    pub fn take_need_of_round_trip(&mut self, Postmark { session: id, .. }: Postmark) -> bool {
+        let is_wide = self.sessions.get(&id).is_some_and(|it| self.unexplained(id, &it.clock) > HARMLESS);
+        is_wide && self.sessions.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_timed, true))
     }
 
     /// Adds the time that a packet's message has taken.
@@ -213,18 +244,15 @@ impl Horizon {
         };
         let clock = &session.clock;
         let is_held = is_replayed || journey.is_repeat || journey.is_in_doubt();
-        let by_ours = match () {
-            () if is_held => self.if_held(id, clock, came),
-            // A first copy's path is the network's, as on Linux, once that is known to be a path and no standstill.
-            () if clock.was_new(arrived) => {
-                let reach = self.inherited_by(id).map_or(0, |it| nanos(it.reach));
-                (clock.earliest(came) + reach / 2).min(clock.latest(came))
-            }
-            () => clock.latest(came),
+        let by_ours = match is_held {
+            true => self.if_held(id, clock, came),
+            // A first copy's path is the network's, as on Linux, as far as that is known to be a path and no standstill.
+            false => clock.latest(came) - self.unexplained(id, clock),
         };
+        let is_prompt = !is_held && journey.is_prompt() && arrived - by_ours < nanos(Journey::PROMPT_WITHIN);
         // The clocks may have drifted apart since it came. After a long hold, allowing for all of that would leave no margin.
         let drift = (nanos(journey.elapsed) / DRIFT).min(TOGETHER / 2);
-        if (is_held || clock.was_new(arrived) || !journey.is_prompt()) && lead(by_ours - drift) > TOGETHER {
+        if !is_prompt && lead(by_ours - drift) > TOGETHER {
             Ahead::MuchNewer
         } else if lead(clock.earliest(came)) > 0 {
             Ahead::PerhapsNewer
@@ -234,14 +262,32 @@ impl Horizon {
     }
 
     /// A request has gone in.
-    pub fn note_request(&mut self, now: Nanos, journey: &Journey) {
+    pub fn note_request(&mut self, now: Nanos, journey: &Journey, is_replayed: bool) {
         let session = journey.postmark.and_then(|it| Some((it, self.sessions.get_mut(&it.session)?)));
         let Some((postmark, session)) = session else { return self.note_command(now) };
         let (at, latest) = (reading(postmark.at), dates(reading(postmark.at), journey).1);
-        session.newest = session.newest.max(latest);
         session.last_place = session.last_place.max(place(at, journey));
+        self.note_date(now, postmark.session, latest);
+        if journey.is_roughly_dated && is_replayed {
+            self.unsettled.entry(postmark.session).and_modify(|it| *it = at.max(*it)).or_insert(at);
+        } else if journey.is_roughly_dated {
+            self.note_date(now, postmark.session, at);
+        }
+    }
+
+    /// All of a replay has gone in.
+    pub fn settle(&mut self, now: Nanos) {
+        while let Some((session, latest)) = self.unsettled.pop_first() {
+            self.note_date(now, session, latest);
+        }
+    }
+
+    /// `latest` is by that session's clock.
+    fn note_date(&mut self, now: Nanos, id: u64, latest: Nanos) {
+        let Some(session) = self.sessions.get_mut(&id) else { return self.note_command(now) };
+        session.newest = session.newest.max(latest);
         let by_ours = session.clock.latest(latest).min(now);
-        self.advance(by_ours, Some(postmark.session));
+        self.advance(by_ours, Some(id));
     }
 
     /// An operator's command has gone in.
@@ -276,6 +322,10 @@ impl Horizon {
 
     fn trip(&self, session: u64, clock: &PeerClock) -> Nanos {
         clock.trip(self.inherited_by(session).map_or(0, |it| nanos(it.trip)))
+    }
+
+    fn unexplained(&self, session: u64, clock: &PeerClock) -> Nanos {
+        clock.unexplained(self.inherited_by(session).map_or(0, |it| nanos(it.trip.max(it.reach / 2))))
     }
 
     /// By our clock: the date of a packet that came no earlier than `came` by its gateway's, and that we have delayed.

@@ -9,6 +9,7 @@
 
 #![forbid(unsafe_code)]
 
+mod carriers;
 mod clock;
 mod compat;
 mod holds;
@@ -29,6 +30,8 @@ use wire::GatewayId;
 use wire::packet::Headers;
 use wire::traffic::{LONGEST_LEASE, OutboundBody};
 
+use self::carriers::Carriers;
+use self::compat::v3;
 pub use self::holds::{Holds, STANDSTILL};
 use self::horizon::{Ahead, Horizon};
 use self::probes::{Delay, Probes};
@@ -104,6 +107,7 @@ impl<C> Entry<C> {
 /// Lives from a promotion to the demotion. The gateways keep what waits here, for the next primary.
 pub struct Ingress<C> {
     gateways: BTreeSet<GatewayId>,
+    carriers: Carriers,
     queue: VecDeque<Entry<C>>,
     /// How many of its entries are commands, and how many are not of a replay.
     commands: usize,
@@ -140,15 +144,13 @@ impl<C> Ingress<C> {
         holds.note(now, false);
         let (now, epoch_age) = (holds.last_turn, nanos(epoch_age));
         holds.forget_before(now - epoch_age);
-        let (horizon, pause) = (Horizon::load(reading(began), records), holds.since(now - LONGEST_WAIT));
-        let mut replay = ReplayWait::new(now, gateways.clone(), pause, horizon.reach(), None);
-        replay.heard = (1..BRIEF).contains(&epoch_age).then(BTreeSet::new);
-        Self {
+        let mut ingress = Self {
             gateways,
+            carriers: Carriers::load(records),
             queue: VecDeque::new(),
             commands: 0,
             behind_replay: 0,
-            horizon,
+            horizon: Horizon::load(reading(began), records),
             holds,
             restored_from: now - epoch_age,
             has_begun: false,
@@ -156,16 +158,24 @@ impl<C> Ingress<C> {
             last_read: None,
             unread_since: None,
             datagrams: BTreeMap::new(),
-            replay: Some(replay),
+            replay: None,
             backlog: Backlog::default(),
             steps: Steps::default(),
             probes: Probes::new(),
             delay: Delay::default(),
-        }
+        };
+        ingress.ask_for_replay(None).heard = (1..BRIEF).contains(&epoch_age).then(BTreeSet::new);
+        ingress
     }
 
     pub fn set_gateways(&mut self, gateways: BTreeSet<GatewayId>) {
+        self.carriers.retain(&gateways);
         self.gateways = gateways;
+    }
+
+    /// Says which gateways have stopped letting output out. A replay waits for those only briefly.
+    pub fn note_given_up(&mut self, is_given_up: impl Fn(GatewayId) -> bool) {
+        self.carriers.note_given_up(is_given_up);
     }
 
     /// Follows every turn.
@@ -184,7 +194,8 @@ impl<C> Ingress<C> {
         made_after: Option<Moment>,
     ) {
         let now = self.read(now);
-        self.horizon.note_message(now, postmark, made_after.map(reading));
+        self.horizon.note_message(now, gateway, postmark, made_after.map(reading));
+        self.carriers.note_silence(gateway, false);
         self.replay.iter_mut().for_each(|it| it.note_message(gateway));
         self.last_read = Some(postmark);
     }
@@ -204,9 +215,12 @@ impl<C> Ingress<C> {
 
     /// A gateway has sent all that the request with this number has asked for.
     pub fn note_replayed(&mut self, gateway: GatewayId, postmark: Postmark, number: u64) {
-        if let Some(replay) = self.replay.as_mut().filter(|it| it.number == number) {
-            replay.note_answer(gateway);
+        if Nanos::from(number) <= self.holds.last_turn {
             self.horizon.note_round_trip(postmark, number.into());
+        }
+        self.replay.iter_mut().for_each(|it| it.note_answer(gateway, number));
+        if self.is_gathering() && self.carriers.contains(gateway) {
+            self.narrow_dates(gateway, postmark);
         }
     }
 
@@ -230,6 +244,15 @@ impl<C> Ingress<C> {
             self.ask_for_replay(None);
         }
         let (headers, mut journey) = (Headers::of(&packet), self.horizon.complete(now, journey));
+        if headers.is_some_and(|it| it.tcp.is_some())
+            && let Some(postmark) = journey.postmark
+            && let Some(gateway) = self.horizon.gateway(postmark)
+        {
+            self.carriers.note_segment(gateway);
+            if headers.is_some_and(|it| is_request(&it)) {
+                self.narrow_dates(gateway, postmark);
+            }
+        }
         journey.is_stale = self.is_too_old(now, &journey);
         let turn = self.horizon.take_turn(&journey).unwrap_or(now);
         let sent = journey.postmark.and_then(|it| self.horizon.sent(it)).unwrap_or(now);
@@ -269,7 +292,12 @@ impl<C> Ingress<C> {
             if replay.open(now) {
                 self.arrange_replay(now);
             }
-            self.replay.take_if(|it| it.is_over(now));
+            if let Some(ended) = self.replay.take_if(|it| it.is_over(now)) {
+                ended.awaited().for_each(|gateway| self.carriers.note_silence(gateway, true));
+            }
+        }
+        if self.replay.is_none() && self.queue.front().is_none_or(|it| !it.is_replayed) {
+            self.horizon.settle(now);
         }
         if self.behind_replay > MAX_WAITING {
             self.steps.cut_short(now);
@@ -312,6 +340,7 @@ impl<C> Ingress<C> {
     /// An epoch is being cut, with this output.
     pub fn note_cut(&mut self, now: Moment, records: &mut dyn RecordSink, output: &[impl AsRef<[u8]>]) {
         self.horizon.save(records);
+        self.carriers.save(records);
         self.steps.note_cut();
         let now = self.read(now);
         self.probes.note_output(now, output);
@@ -346,12 +375,27 @@ impl<C> Ingress<C> {
         self.replay.as_ref().is_some_and(|it| !it.is_open)
     }
 
-    fn ask_for_replay(&mut self, deaf_since: Option<Nanos>) {
+    fn ask_for_replay(&mut self, deaf_since: Option<Nanos>) -> &mut ReplayWait {
         let now = self.holds.last_turn;
         let pause = deaf_since.map_or(self.holds.since(now - LONGEST_WAIT), |since| now - since);
         let bytes = self.replay.take().filter(|it| !it.is_open).map_or(0, |it| it.bytes);
-        let replay = ReplayWait::new(now, self.gateways.clone(), pause, self.horizon.reach(), deaf_since);
-        self.replay.insert(replay).bytes = bytes;
+        let (replay, reach) =
+            (self.replay.insert(ReplayWait::new(now, pause, deaf_since)), self.horizon.reach());
+        self.gateways.iter().for_each(|it| replay.ask(now, *it, reach, self.carriers.contains(*it)));
+        replay.bytes = bytes;
+        replay
+    }
+
+    /// A gateway may have stood still with all that it has said so far. Its requests would then be stale, so input waits
+    /// for one more round trip to it.
+    fn narrow_dates(&mut self, gateway: GatewayId, postmark: Postmark) {
+        let now = self.holds.last_turn;
+        if !self.replay.as_ref().is_some_and(|it| it.awaits(gateway))
+            && self.horizon.take_need_of_round_trip(postmark)
+        {
+            let replay = self.replay.get_or_insert_with(|| ReplayWait::new(now, 0, Some(now)));
+            replay.ask(now, gateway, self.horizon.reach(), self.carriers.contains(gateway));
+        }
     }
 
     /// Whether it could make a request stale that a gateway has yet to replay. That came after the last input went in.
@@ -429,6 +473,12 @@ impl<C> Ingress<C> {
             if headers.is_some_and(|it| !is_request(&it)) {
                 continue;
             }
+            if let Input::Packet(_, Some(Headers { tcp: Some(_), .. }), journey) = &mut entry.input
+                && journey.is_roughly_dated
+            {
+                let earliest = v3::at_its_earliest(*journey);
+                journey.is_stale |= self.horizon.judge(entry.arrived, &earliest, true) == Ahead::MuchNewer;
+            }
             if abandoned.take_if(|oldest| *oldest + APART <= latest).is_some() {
                 self.steps.plan(now, Some(&mut self.queue[index - 1].ends_step));
             }
@@ -458,7 +508,9 @@ impl<C> Ingress<C> {
         if let Some(headers) = headers {
             // A datagram's sender can't be asked, and must expect any order.
             if headers.tcp.is_some() {
-                let ahead = self.horizon.judge(entry.arrived, &journey, entry.is_replayed);
+                let is_lone_repeat = journey.is_repeat && !entry.is_replayed;
+                let dated = if is_lone_repeat { v3::at_its_earliest(journey) } else { journey };
+                let ahead = self.horizon.judge(entry.arrived, &dated, entry.is_replayed);
                 journey.is_stale |= ahead == Ahead::MuchNewer;
                 journey.is_overtaken = ahead == Ahead::MuchNewer
                     || ahead == Ahead::PerhapsNewer && !sabotage::is(Bug::BelieveOvertakenAnswer);
@@ -467,7 +519,7 @@ impl<C> Ingress<C> {
                 self.datagrams.entry(session).and_modify(|last| *last = at.max(*last));
             }
             if is_request(&headers) {
-                self.horizon.note_request(now, &journey);
+                self.horizon.note_request(now, &journey, entry.is_replayed);
             }
         }
         Event::Packet(packet, journey.after(span(now - entry.arrived)))

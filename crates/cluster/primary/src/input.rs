@@ -44,6 +44,7 @@ impl<S: Sandbox> Primary<S> {
                 self.ingress.note_fence_passed(now);
             }
         }
+        self.ingress.note_given_up(|gateway| replica.has_given_up(gateway));
         let mut has_asked = false;
         while let Some(event) = self.ingress.poll(now) {
             match event {

@@ -2,15 +2,81 @@
 
 use super::*;
 
+/// All of them have lain in a relay. They show no round trip, or only one that has lain there too.
 #[test]
-fn a_gateways_first_messages_vouch_for_no_later_ones_until_a_round_trip() {
+fn a_gateways_first_messages_vouch_for_no_later_ones_until_a_round_trip_has_followed_them() {
+    for (later_by, knows_term) in [(70, false), (1500, false), (70, true), (1500, true)] {
+        let mut bench = Bench::new();
+        let made_after = knows_term.then_some(bench.now.earlier_by(600 * MS));
+        (bench.sessions[1], bench.paths[1]) = (3, 550 * MS);
+        bench.hear(1, made_after);
+        bench.wait(later_by);
+        bench.send(0, (1, 'n'));
+        bench.send(1, (2, 'o'));
+        bench.wait(500);
+        assert_eq!(bench.take(), "nO", "{later_by} {knows_term}");
+    }
+}
+
+#[test]
+fn a_new_gateways_first_request_waits_for_a_round_trip_and_is_then_not_stale() {
     let mut bench = Bench::new();
     bench.send(0, (1, 'n'));
-    (bench.sessions[1], bench.paths[1]) = (3, 550 * MS);
-    bench.hear(1, None);
-    bench.wait(70);
-    bench.send(1, (2, 'o'));
-    assert_eq!(bench.take(), "nO");
+    bench.sessions[1] = 3;
+    ['a', RESET].into_iter().for_each(|name| bench.send(1, (2, name)));
+    assert_eq!((bench.take(), Vec::from_iter(bench.asked.keys())), ("n".into(), vec![&gateway(1)]));
+    bench.wait(1);
+    bench.answer_replay(1);
+    bench.wait(1);
+    bench.send(1, (3, 'b'));
+    assert_eq!(bench.take(), "a!b");
+}
+
+/// A copy from a gateway of release 0.3, which has told of no standstill.
+fn rough(millis: u32) -> Journey {
+    Journey { doubt: 50 * MS, is_roughly_dated: true, ..repeat(millis) }
+}
+
+/// It seems 60 ms older than the newer one, and may be 110.
+#[test]
+fn a_repeat_from_release_0_3_may_be_50_ms_older_than_it_says() {
+    for (older_by, expected) in [(30, "a"), (60, "A")] {
+        let mut bench = after_a_failover(|_| {});
+        bench.bring(1, (2, 'a'), rough(1000 + older_by));
+        bench.finish_replay();
+        assert_eq!(bench.take(), expected);
+
+        let mut bench = Bench::new();
+        bench.send(0, (1, 'n'));
+        bench.wait(200);
+        bench.bring(1, (2, 'a'), rough(200 + older_by));
+        assert_eq!(bench.take(), format!("n{expected}"));
+    }
+}
+
+/// Such a gateway reads its queues in no order, and dates all of a backlog alike.
+#[test]
+fn what_release_0_3_has_kept_may_be_as_new_as_its_message() {
+    for is_replayed in [false, true] {
+        let mut bench = if is_replayed { after_a_failover(|_| {}) } else { Bench::new() };
+        bench.bring(1, (1, 'n'), rough(400));
+        is_replayed.then(|| bench.finish_replay());
+        bench.bring(1, (2, 'x'), rough(400));
+        assert_eq!(bench.take(), "nX");
+    }
+}
+
+/// These are a crowd's simultaneous last requests. The very same messages come if the gateway was behind, and has read
+/// a request before one that was given up for it. So this order is a limit of the fault model.
+#[test]
+fn within_one_replay_the_dates_of_release_0_3_are_taken_as_told() {
+    let mut bench = after_a_failover(|_| {});
+    for (index, port, name) in [(0, 1, 'a'), (1, 2, 'b'), (1, 3, 'c')] {
+        [name, RESET].into_iter().for_each(|name| bench.bring(index, (port, name), rough(400)));
+    }
+    bench.finish_replay();
+    bench.wait(1);
+    assert_eq!(bench.take().replace(RESET, ""), "abc");
 }
 
 #[test]
@@ -52,6 +118,7 @@ fn a_frozen_gateways_backlog_keeps_its_order_when_it_is_repeated_and_through_fai
         for (name, rank) in [('x', 1), ('c', 3), ('d', 4)] {
             bench.bring(1, (rank as u8, name), from_backlog(&bench, read, rank, true));
         }
+        bench.wait(500);
         assert_eq!(bench.take(), "bXcd", "{failovers}");
     }
 }
@@ -110,7 +177,7 @@ fn a_standstill_in_a_new_primarys_first_round_trip_excuses_nothing() {
     bench.paths[1] = 400 * MS;
     bench.bring(1, (2, 'a'), repeat(601));
     bench.answer_replay(1);
-    bench.poll();
+    bench.wait(500);
     assert_eq!(bench.take(), "nA");
 }
 
@@ -187,6 +254,7 @@ fn the_first_that_is_heard_of_a_gateway_is_judged_by_a_round_trip() {
     (bench.sessions[1], bench.paths[1]) = (9, 900 * MS);
     bench.hear(1, Some(before));
     bench.send(1, (2, 'x'));
+    bench.wait(500);
     assert_eq!(bench.take(), "nX");
 }
 
@@ -297,6 +365,7 @@ fn nothing_bounds_the_age_of_a_message_until_its_gateway_has_made_a_round_trip()
     let mut bench = Bench::new();
     bench.sessions[0] = 9;
     bench.send(0, (1, 'a'));
+    bench.wait(500);
     assert_eq!(bench.last().age, Duration::MAX);
 }
 

@@ -140,6 +140,8 @@ impl Bench {
     fn with_path(millis: u32) -> Self {
         let mut bench = Self { paths: [Duration::ZERO, MS * millis], ..Self::started(Duration::ZERO) };
         bench.finish_replay();
+        bench.wait(millis + 1);
+        bench.hear(1, Some(bench.now.earlier_by(MS * millis)));
         bench.wait(10_000);
         bench
     }

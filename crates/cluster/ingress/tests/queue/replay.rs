@@ -164,6 +164,76 @@ fn a_last_request_is_not_lost_because_its_gateway_has_no_lease_and_answers_late(
     }
 }
 
+/// The second gateway's client has been idle, and sends a last request just as the primary fails.
+fn last_request_comes_late(mut bench: Bench, answers_after: u32) -> String {
+    bench.cut(&[]);
+    let mut bench = after_a_crash(bench, 60);
+    let (began, here) = (bench.now, bench.paths[1].as_millis() as u32);
+    bench.answer_replay(0);
+    bench.ingress.note_fence_passed(bench.now);
+    for elapsed in 1..=1000 {
+        bench.wait(1);
+        bench.send(0, (1, 'b'));
+        if elapsed == answers_after {
+            let copy = repeat(60 + answers_after - here);
+            ['a', RESET].into_iter().for_each(|name| bench.bring(1, (2, name), copy));
+            bench.answer_replay(1);
+        }
+        // Any further question takes just the path.
+        let is_due = |it: &(u64, _)| Moment(it.0) > began && bench.now >= Moment(it.0) + 2 * here * MS;
+        if bench.asked.get(&gateway(1)).is_some_and(is_due) {
+            bench.answer_replay(1);
+        }
+    }
+    bench.take().replace(['b', RESET], "")
+}
+
+fn with_idle_client() -> Bench {
+    let mut bench = Bench::new();
+    bench.send(1, (2, ACK));
+    bench.wait(10_000);
+    bench
+}
+
+#[test]
+fn a_gateway_that_carries_a_connection_is_waited_for_as_long_as_a_lease_though_it_has_none() {
+    for (answers_after, expected) in [(70, "a"), (290, "a"), (310, "A")] {
+        assert_eq!(last_request_comes_late(with_idle_client(), answers_after), expected, "{answers_after}");
+    }
+}
+
+#[test]
+fn a_last_request_is_not_lost_because_its_gateways_path_has_just_grown() {
+    for (one_way, is_heard) in [45, 60, 80].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = with_idle_client();
+        bench.paths[1] = one_way * MS;
+        for _ in 0..100 * usize::from(is_heard) {
+            bench.wait(10);
+            bench.hear(1, Some(bench.now.earlier_by(2 * one_way * MS)));
+        }
+        assert_eq!(last_request_comes_late(bench, 2 * one_way), "a", "{one_way} {is_heard}");
+    }
+}
+
+#[test]
+fn a_gateway_that_has_been_given_up_or_has_missed_a_replay_delays_the_next_one_only_briefly() {
+    for is_given_up in [true, false] {
+        let mut bench = with_idle_client();
+        if is_given_up {
+            bench.ingress.note_given_up(|it| it == gateway(1));
+        } else {
+            bench = after_a_crash(bench, 60);
+            bench.answer_replay(0);
+            bench.wait(310);
+        }
+        let mut bench = after_a_crash(bench, 60);
+        bench.send(0, (1, 'a'));
+        bench.answer_replay(0);
+        bench.wait(55);
+        assert_eq!(bench.take(), "a");
+    }
+}
+
 #[test]
 fn a_silent_gateway_is_asked_again_and_waited_for_only_briefly() {
     for (hold, wait) in [(0, 50), (200, 200), (20_000, 500)] {

@@ -158,6 +158,10 @@ impl Output {
         self.router.inherit(writers);
     }
 
+    pub fn has_given_up(&self, gateway: GatewayId) -> bool {
+        self.router.has_given_up(gateway)
+    }
+
     pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
         send(local, [gateway], self.router.way_to(gateway), None, body);
     }

@@ -274,6 +274,10 @@ impl Primary {
         now >= self.output.fence_passes_at()
     }
 
+    pub fn has_given_up(&self, gateway: GatewayId) -> bool {
+        self.output.has_given_up(gateway)
+    }
+
     pub fn leases_until(&self) -> Moment {
         self.output.leases_until()
     }

@@ -67,7 +67,7 @@ impl Head {
         };
         let waited =
             if wait >> 1 == ENDLESS_WAIT { Duration::MAX } else { Duration::from_millis((wait >> 1).into()) };
-        let mut source = Source::new(waited, scope);
+        let mut source = Source::new(waited, scope).roughly_dated();
         source.set_doubt(if steps == MOST_STEPS { waited } else { LEAST_DOUBT.max(DOUBT_STEP * steps) });
         source.is_choked = stamp.lease_millis == CHOKED;
         source.attempt = match history & 1 {
@@ -138,6 +138,7 @@ mod tests {
         let back = (TRANSLATION.read)(TUNNEL, &(TRANSLATION.write)(TUNNEL, &bytes).unwrap()).unwrap();
         let back = Inbound::decode(&back).unwrap();
         assert_eq!((back.service, &back.body), (sent.service, &sent.body));
+        assert!(back.source.is_roughly_dated() && back.source.place(back.stamp).is_none());
         back.source
     }
 
