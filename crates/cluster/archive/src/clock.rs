@@ -1,7 +1,8 @@
 //! The time by which points are dated and ended services expire.
 //!
-//! A point that is dated too late misdates all that follow it, and a deletion can't be taken back. So this machine's
-//! clock counts only as far as a control daemon's has borne it out.
+//! A point that is dated too late misdates all that follow it. So the daemon counts the time since its machine's clock
+//! first agreed with a control daemon's, and follows no jump. If both clocks jump, they may have been set right, or this
+//! machine may have been paused. Nothing then tells which time is true.
 
 use std::time::Duration;
 
@@ -29,23 +30,32 @@ impl Reading {
 
 #[derive(Default)]
 pub struct Clock {
-    /// The last at which a control daemon had the same time.
+    /// The last at which a control daemon had the same time, and that was the counted one.
     agreed: Option<Reading>,
+    /// Whether neither clock bears the count out.
+    pub is_in_doubt: bool,
 }
 
 impl Clock {
     /// Says whether they agree.
     pub fn compare(&mut self, own: Reading, control_daemons: Time) -> bool {
         let agree = are_close(own.time, control_daemons);
-        self.agreed = agree.then_some(own).or(self.agreed);
+        let is_counted = |time| self.counted(own).is_none_or(|counted| are_close(time, counted));
+        let (is_own_counted, is_other_counted) = (is_counted(own.time), is_counted(control_daemons));
+        self.is_in_doubt = !is_own_counted && !is_other_counted;
+        self.agreed = (agree && is_own_counted).then_some(own).or(self.agreed);
         agree
     }
 
-    /// If either clock has jumped, it counts on from when they agreed.
+    /// If a clock has jumped, it counts on from when they agreed.
     pub fn time(&self, own: Reading) -> Result<Time> {
-        let agreed = self.agreed.context("its clock is more than a minute from the control daemon's")?;
-        let counted = Time(agreed.time.0 + own.uptime.saturating_sub(agreed.uptime).as_millis() as u64);
+        let counted =
+            self.counted(own).context("its clock is more than a minute from the control daemon's")?;
         Ok(if are_close(own.time, counted) { own.time } else { counted })
+    }
+
+    fn counted(&self, own: Reading) -> Option<Time> {
+        self.agreed.map(|it| Time(it.time.0 + own.uptime.saturating_sub(it.uptime).as_millis() as u64))
     }
 }
 
@@ -73,16 +83,18 @@ mod tests {
     }
 
     #[test]
-    fn a_jump_counts_only_once_both_clocks_have_made_it() {
+    fn no_jump_is_followed_and_one_of_both_clocks_leaves_the_time_in_doubt_until_they_are_back() {
         for jumped in [4 * HOUR, 6 * HOUR] {
             let mut clock = Clock::default();
             clock.compare(reading(5 * HOUR, 0), Time(5 * HOUR));
             for (own, other) in [(jumped, 5 * HOUR), (5 * HOUR, jumped)] {
                 assert!(!clock.compare(reading(own + 9, 9), Time(other + 9)));
                 assert_eq!(clock.time(reading(own + 10, 10)).unwrap(), Time(5 * HOUR + 10));
+                assert!(!clock.is_in_doubt);
             }
-            assert!(clock.compare(reading(jumped + 20, 20), Time(jumped)));
-            assert_eq!(clock.time(reading(jumped + 30, 30)).unwrap(), Time(jumped + 30));
+            assert!(clock.compare(reading(jumped + 20, 20), Time(jumped)) && clock.is_in_doubt);
+            assert_eq!(clock.time(reading(jumped + 30, 30)).unwrap(), Time(5 * HOUR + 30));
+            assert!(clock.compare(reading(5 * HOUR + 40, 40), Time(5 * HOUR)) && !clock.is_in_doubt);
         }
     }
 }

@@ -36,6 +36,7 @@ pub struct Entry {
     pub kind: Kind,
     pub service: ServiceId,
     /// It has all that clients were told this many milliseconds before its time.
+    /// For the mark of an end, it is for how many seconds the archive has run since.
     pub lag: u32,
 }
 

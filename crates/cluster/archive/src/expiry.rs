@@ -1,12 +1,15 @@
 //! All that the archive ever deletes. Each deletion rests on something in the same folder, and never on silence.
 //!
 //! - What precedes a base goes once that has just been read whole, and `--archive` of later points follow it.
-//! - The rest of a service's points go when `--archive` has passed since the mark of its end.
+//! - The rest of a service's points go when `--archive` has passed since the mark of its end, and the archive has run
+//!   for as long. That mark keeps the count, so no clock that jumps can shorten it.
 //! - A blob goes once no point that is left needs it.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use control::time::Time;
 use model::ServiceId;
 use state::ContentHash;
@@ -15,10 +18,31 @@ use crate::entry::Entry;
 use crate::history::History;
 
 impl History {
+    /// The archive has run for so much longer. A power cut may take some of the count back.
+    pub fn count_since_ends(&self, has_run: Duration) -> Result<()> {
+        let seconds = u32::try_from((has_run.as_millis() + 500) / 1000).unwrap_or(u32::MAX);
+        for service in self.services() {
+            let mut timeline = self.timeline();
+            let Some(end) = timeline.ended(service) else { continue };
+            let (counted, path) = (Entry { lag: end.lag.saturating_add(seconds), ..end }, self.path(end));
+            match fs::rename(&path, self.path(counted)) {
+                // An operator may delete the folder at any time.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                outcome => outcome.with_context(|| format!("can't rename {}", path.display()))?,
+            }
+            let size = timeline.files.remove(&end).unwrap_or_default();
+            timeline.files.insert(counted, size);
+        }
+        Ok(())
+    }
+
     /// No point may be on its way in, and none be folded.
     pub fn expire(&self, now: Time) -> Result<()> {
-        let services = BTreeSet::from_iter(self.timeline().files.keys().map(|it| it.service));
-        services.into_iter().try_for_each(|service| self.delete(self.expired(service, now)?))
+        self.services().into_iter().try_for_each(|service| self.delete(self.expired(service, now)?))
+    }
+
+    fn services(&self) -> BTreeSet<ServiceId> {
+        self.timeline().files.keys().map(|it| it.service).collect()
     }
 
     fn expired(&self, service: ServiceId, now: Time) -> Result<Vec<Entry>> {
@@ -27,7 +51,8 @@ impl History {
         let Some(last) = own.iter().rfind(|it| it.is_point()) else { return Ok(own) };
         // An earlier point may have another --archive.
         let Ok(keep) = self.label(*last).map(|it| it.keep) else { return Ok(Vec::new()) };
-        if self.timeline().ended(service).is_some_and(|end| now.since(end) >= keep) {
+        let since = |end: Entry| now.since(end.time).min(Duration::from_secs(end.lag.into()));
+        if self.timeline().ended(service).is_some_and(|end| since(end) >= keep) {
             return Ok(own);
         }
         let Some(base) = self.timeline().first_to_keep(service, keep) else { return Ok(Vec::new()) };

@@ -149,7 +149,8 @@ impl Keeper {
             thread::sleep(EXPIRE_EVERY);
         }
         lock(&self.progress).open = self.history.timeline().open();
-        let (mut wished, mut next_expiry) = (Vec::<Wish>::new(), Instant::now());
+        let (mut wished, mut next_expiry, mut last_expiry) =
+            (Vec::<Wish>::new(), Instant::now(), Instant::now());
         loop {
             let duties = self.shared.duties();
             let service = duties.fleet.service_named(self.name);
@@ -165,6 +166,8 @@ impl Keeper {
             let mut upkeep = self.note_ends(&duties);
             if self.check.is_none() && Instant::now() >= next_expiry {
                 next_expiry = Instant::now() + EXPIRE_EVERY;
+                let has_run = std::mem::replace(&mut last_expiry, Instant::now()).elapsed();
+                upkeep = upkeep.and(self.history.count_since_ends(has_run));
                 upkeep = upkeep.and(self.history.expire(self.shared.now().unwrap_or_default()));
                 let is_empty = || self.history.timeline().files.is_empty();
                 if service.is_none() && is_empty() && self.history.remove_if_empty().is_ok_and(|it| it) {
@@ -231,6 +234,9 @@ impl Keeper {
         let (ago, opened) = (opened.elapsed(), opened.into_std());
         // Rounded up, since the point must have nothing later.
         let time = Time(shared.now()?.0 + 1 - ago.as_millis() as u64);
+        // With such a lag, the point stands for no time. It still serves as the latest.
+        let is_undated = shared.is_time_in_doubt();
+        let lag = if is_undated { Duration::from_millis(u32::MAX.into()) } else { opened - asked };
 
         let receive = || {
             let point = Incoming::begin(contents, last)?;
@@ -242,7 +248,7 @@ impl Keeper {
             let fetch = |blob| {
                 shared.runtime.block_on(shared.cluster.open_blob_of_point(of, (backup, &mut agent), blob))
             };
-            history.add((point, tip.as_ref()), Arrival { time, lag: opened - asked, particulars }, fetch)
+            history.add((point, tip.as_ref()), Arrival { time, lag, particulars }, fetch)
         };
         let (entry, label) = receive().inspect_err(|_| {
             let rest = if std::mem::replace(&mut self.has_broken_off, true) {
@@ -261,6 +267,11 @@ impl Keeper {
         if let Some(tip) = tip {
             history.mark_between(&tip, &label)?;
         }
+        ensure!(
+            !is_undated,
+            "its clock and the control daemon's have both jumped, so --at finds none of its new points: set \
+             them back, or restart the archive if they are right"
+        );
         ensure!(
             entry.time.since(time) < POINT_EVERY,
             "its clock is behind its last point, of {}",

@@ -50,6 +50,10 @@ impl Shared {
         lock(&self.clock).time(Reading::now())
     }
 
+    pub fn is_time_in_doubt(&self) -> bool {
+        lock(&self.clock).is_in_doubt
+    }
+
     /// Says whether they agree.
     pub fn compare_clock(&self, control_daemons: Time) -> bool {
         lock(&self.clock).compare(Reading::now(), control_daemons)

@@ -382,6 +382,7 @@ fn an_ended_service_stays_for_its_own_time_beside_a_namesake_and_not_once_it_has
     let (removed, end) = (std::mem::replace(&mut rig.service, ServiceId(3)), Time(rig.now.0 + 700));
     rig.history.end(removed, end).unwrap();
     assert_eq!(rig.point(false).kind, Kind::Base);
+    rig.history.count_since_ends(Duration::from_secs(60)).unwrap();
     let rig = rig.restart();
     for (later, points) in [(59_999, 4), (60_000, 1)] {
         rig.history.expire(Time(end.0 + later)).unwrap();
@@ -389,8 +390,22 @@ fn an_ended_service_stays_for_its_own_time_beside_a_namesake_and_not_once_it_has
     }
     assert!(!rig.history.remove_if_empty().unwrap());
     rig.history.end(rig.service, rig.now).unwrap();
+    rig.history.count_since_ends(Duration::from_secs(60)).unwrap();
     rig.history.expire(Time(u64::MAX)).unwrap();
     assert!(rig.history.remove_if_empty().unwrap() && !rig.history.folder.exists());
+}
+
+#[test]
+fn an_ended_service_stays_until_the_archive_has_run_for_its_time_whatever_the_clocks_say() {
+    let mut rig = Rig::new(None);
+    rig.run(2);
+    rig.history.end(rig.service, rig.now).unwrap();
+    for (seconds, stays) in [(0, true), (20, true), (39, true), (1, false)] {
+        rig.history.count_since_ends(Duration::from_secs(seconds)).unwrap();
+        rig = rig.restart();
+        rig.history.expire(Time(u64::MAX)).unwrap();
+        assert_eq!(rig.history.timeline().points().next().is_some(), stays, "{seconds}");
+    }
 }
 
 #[test]

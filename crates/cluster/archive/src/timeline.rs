@@ -100,10 +100,11 @@ impl Timeline {
         services.into_iter().filter(|it| self.ended(*it).is_none()).collect()
     }
 
-    pub fn ended(&self, service: ServiceId) -> Option<Time> {
+    /// The mark of its end, unless a point follows that.
+    pub fn ended(&self, service: ServiceId) -> Option<Entry> {
         let is_end = |it: &Entry| it.kind == Kind::Mark(Occasion::End);
         let last = self.files.keys().rfind(|it| it.service == service && (it.is_point() || is_end(it)))?;
-        is_end(last).then_some(last.time)
+        is_end(last).then_some(*last)
     }
 
     /// The latest base that is followed by `keep` of usable history. All of the service's that precedes it has expired.
