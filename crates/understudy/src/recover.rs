@@ -196,7 +196,18 @@ async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service, tru
         Some(_) => (node, cluster.copy_in_use(fleet, service, node).await),
         None => (node, ask(node).await),
     };
-    join_all(service.holders().map(copy_on)).await
+    let copies = join_all(service.holders().map(copy_on)).await;
+    let best = usable(&copies).map(|(copy, _)| copy).max().unwrap_or_default();
+    for (_, node) in usable(&copies).filter(|(copy, _)| !best.is_newer_than(*copy)) {
+        if cluster.ends_in_broken_write(fleet, service, node).await {
+            eprintln!(
+                "understudy: the log of {} on {node} ends in a write that a power cut has torn, or that is damaged. If it \
+                 is damaged, going on from this copy forgets that write's answers: bring the other nodes back if you can",
+                service.name
+            );
+        }
+    }
+    copies
 }
 
 fn say_what_is_kept(old: &Service, copies: &Copies, source: NodeId) {

@@ -204,7 +204,15 @@ impl Bounded for Usage {
 
 impl Bounded for Details {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { started, ports, has_spoken: _, is_silent: _, has_just_ended: _, first_tree: _ } = self;
+        let Self {
+            started,
+            ports,
+            has_spoken: _,
+            is_silent: _,
+            has_just_ended: _,
+            first_tree: _,
+            ends_in_broken_write: _,
+        } = self;
         started.iter_mut().for_each(|seconds| cuts.at_most(seconds, LATEST_TIME / 1000));
         cuts.list(ports, u16::MAX.into());
     }

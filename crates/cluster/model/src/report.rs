@@ -238,6 +238,9 @@ pub struct Details {
     /// The manifest of the system files that it began with.
     #[serde(default)]
     pub first_tree: Option<state::ContentHash>,
+    /// Whether its log ends in a write that was torn, or is damaged and may have had answers.
+    #[serde(default)]
+    pub ends_in_broken_write: bool,
 }
 
 impl Details {

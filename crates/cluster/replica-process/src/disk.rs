@@ -65,6 +65,10 @@ pub(super) struct Disk {
 }
 
 impl Disk {
+    pub fn had_broken_write(&self) -> bool {
+        self.store.had_broken_write()
+    }
+
     /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
     /// empty, and is repaired from the other replicas. With a loader, the image is empty so far.
     pub fn open(
@@ -82,6 +86,11 @@ impl Disk {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
                 opened => opened?,
             };
+        if store.had_broken_write() {
+            tracing::warn!(
+                "the log ends in a write that a power cut has torn, or that is damaged: starting without it"
+            );
+        }
         import(folder, &mut store, &mut image, &mut mark)?;
         let is_empty = mark.index == 0 && entries.is_empty();
         let second_chance = if is_empty { SecondChance::watch(folder, options, wake)? } else { None };

@@ -53,6 +53,11 @@ impl Cluster {
         self.details_from(fleet, service, primary).await.ok().map(|(_, details)| details)
     }
 
+    /// False also if that node doesn't tell.
+    pub async fn ends_in_broken_write(&self, fleet: &Fleet, service: &Service, node: NodeId) -> bool {
+        self.details_from(fleet, service, node).await.is_ok_and(|(_, details)| details.ends_in_broken_write)
+    }
+
     pub(super) async fn details_from(
         &self,
         fleet: &Fleet,

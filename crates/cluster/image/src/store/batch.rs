@@ -67,7 +67,7 @@ pub struct Salt(pub u64);
 
 impl Salt {
     /// The batch's number, the body's length and checksum, and a checksum of those three.
-    const HEADER: usize = 32;
+    pub const HEADER: usize = 32;
 
     /// There is capacity for its guard, up to `largest_guarded`.
     pub fn seal(self, number: u64, records: &[Record], largest_guarded: usize) -> Batch<'_> {
@@ -77,8 +77,8 @@ impl Salt {
             record => record.size() as usize,
         };
         let size: usize = records.iter().map(own_size).sum();
-        let mut buffer = Vec::<u8>::with_capacity(5 * BLOCK + size + size.min(largest_guarded));
-        let start = buffer.as_ptr().align_offset(BLOCK) + BLOCK;
+        let mut buffer = Vec::<u8>::with_capacity(7 * BLOCK + size + size.min(largest_guarded));
+        let start = buffer.as_ptr().align_offset(BLOCK) + parity::BLOCKS * BLOCK;
         buffer.resize(start + Self::HEADER, 0);
         let mut batch = Batch { buffer, start, lent: Vec::new() };
         for record in records {
@@ -125,7 +125,7 @@ impl Salt {
 
 /// The disk can take all of it from where it lies.
 pub struct Batch<'a> {
-    /// The batch begins at `start`, which is that of a block in memory. There is room for a block before it.
+    /// The batch begins at `start`, which is that of a block in memory. There is room for a parity before it.
     buffer: Vec<u8>,
     start: usize,
     /// Whole blocks of large entries, each with the place in the buffer at which it is left out.
@@ -148,12 +148,13 @@ impl<'a> Batch<'a> {
     pub fn add_parity(&mut self, is_after: bool) {
         assert!(self.lent.is_empty(), "an entry that is lent is too large for a parity");
         self.buffer.resize(self.start + self.room(), 0);
-        let parity = parity::of(self.buffer[self.start..].as_chunks().0);
-        if is_after {
-            self.buffer.extend_from_slice(&parity);
-        } else {
-            self.start -= BLOCK;
-            self.buffer[self.start..][..BLOCK].copy_from_slice(&parity);
+        for block in &parity::of(self.buffer[self.start..].as_chunks().0) {
+            if is_after {
+                self.buffer.extend_from_slice(block);
+            } else {
+                self.start -= BLOCK;
+                self.buffer[self.start..][..BLOCK].copy_from_slice(block);
+            }
         }
     }
 
@@ -209,7 +210,7 @@ mod tests {
             });
             let records = entries.clone().map(Record::Entry);
             let (batch, mut written) = (salt.seal(5, &records, 256 << 10), Vec::new());
-            assert!(batch.buffer.len() < 11 * BLOCK);
+            assert!(batch.buffer.len() < 12 * BLOCK);
             for (offset, piece) in batch.runs_from(0) {
                 assert!(
                     offset == written.len() as u64 && (piece.as_ptr().addr() | written.len()) % BLOCK == 0

@@ -33,6 +33,7 @@ const ZEROS_AT_ONCE: usize = 256 << 10;
 const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing more than this costs more than another flush.
 const LARGEST_SMALL: usize = parity::MOST_BLOCKS * BLOCK;
+const PARITY: usize = parity::BLOCKS * BLOCK;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
 /// From this on a flush is worth the bytes that a modest disk writes meanwhile, at this many in a second.
@@ -79,6 +80,8 @@ pub struct End {
     pub next_batch: u64,
     pub is_exposed: bool,
     pub rests_on_parity: bool,
+    /// Whether part of a further batch was found. A power cut has torn that, or else it is damaged beyond mending.
+    pub is_broken: bool,
 }
 
 /// The time since batches were last freed.
@@ -139,7 +142,7 @@ pub struct Log {
 impl Log {
     /// Goes on from the segments that recovery found.
     pub fn resume(disk: Arc<Disk>, salt: Salt, end: End, segments: Vec<Segment>) -> io::Result<Self> {
-        let End { next_batch, is_exposed, rests_on_parity } = end;
+        let End { next_batch, is_exposed, rests_on_parity, .. } = end;
         let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
         let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
         live.make_contiguous().sort_by_key(|segment| segment.first_batch);
@@ -175,7 +178,7 @@ impl Log {
         self.is_exposed
     }
 
-    /// Whether damage to two blocks of the last batch would pass for a torn write. An empty batch after it ends that.
+    /// Whether damage to three blocks of the last batch would pass for a torn write. An empty batch after it ends that.
     pub fn rests_on_parity(&self) -> bool {
         self.rests_on_parity
     }
@@ -200,7 +203,7 @@ impl Log {
 
     /// Whether a small batch with records of about this size fits the segment that is being written.
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.fits((Salt::room(bytes as usize) + BLOCK) as u64)
+        self.fits((Salt::room(bytes as usize) + PARITY) as u64)
     }
 
     fn fits(&self, needed: u64) -> bool {
@@ -215,7 +218,7 @@ impl Log {
         let mut batch = self.salt.seal(self.next_batch, records, self.largest_guarded());
         let (is_small, is_guarded) = (batch.room() <= LARGEST_SMALL, batch.room() <= self.largest_guarded());
         let room = batch.room() as u64;
-        let guard = if is_small { BLOCK as u64 } else { u64::from(is_guarded) * room };
+        let guard = if is_small { PARITY as u64 } else { u64::from(is_guarded) * room };
         let needed = room + guard;
         let mut left_empty = 0;
         // An empty segment was started for this very batch, and grows to fit it.
@@ -253,7 +256,7 @@ impl Log {
             false => segment.gap.end -= room,
         }
         (self.last_was_in_front, self.last_guard) = (is_in_front, guard);
-        self.rests_on_parity = is_small && room > guard;
+        self.rests_on_parity = is_small && room > BLOCK as u64;
         segment.used += room;
         segment.note_entries(records);
         (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_guarded);

@@ -205,6 +205,7 @@ struct Progress {
     /// Whether the event loop would rather not be woken when `durable` grows.
     hushed: AtomicBool,
     failure: OnceLock<StoreError>,
+    had_broken_write: AtomicBool,
     /// Jobs of the event loop that the writer has yet to take.
     queued: AtomicU64,
     /// Bytes of records written since the store was opened.
@@ -389,6 +390,12 @@ impl Store {
             image_size: recovered.image.touched_bytes(),
         };
         Ok((store, recovered))
+    }
+
+    /// Whether the log was found to end in part of a write. A power cut has torn that, or else it had been synced, and is
+    /// damaged beyond mending. Nothing on this disk tells which.
+    pub fn had_broken_write(&self) -> bool {
+        self.progress.had_broken_write.load(Ordering::Relaxed)
     }
 
     /// There is one if the image has been [put off](Options::puts_off_image_from).

@@ -53,6 +53,7 @@ pub fn recover(
         return Err(damage);
     }
     progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
+    progress.had_broken_write.store(end.is_broken, Ordering::Relaxed);
     let mut log = Log::resume(Arc::clone(disk), salt, end, segments)?;
     log.remove_files(left_over)?;
     if !read_format(disk, FORMAT_COPY).is_ok_and(|copy| copy == sealed(salt)) {
@@ -158,10 +159,11 @@ pub fn read(
         // These may have been replaced before the checkpoint was taken.
         recovered.entries.clear();
     }
-    let missing = (next_batch < scan.begun.max(header.next_batch))
+    let missing = (next_batch < scan.begun.unwrap_or(0).max(header.next_batch))
         .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
     let is_exposed = matches!(last_guard, Guard::None | Guard::Spent);
-    let end = End { next_batch, is_exposed, rests_on_parity: last_guard == Guard::Parity };
+    let is_broken = scan.begun == Some(next_batch);
+    let end = End { next_batch, is_exposed, rests_on_parity: last_guard == Guard::Parity, is_broken };
     let damage = scan.unreadable.or(missing);
     let left_over = std::mem::take(&mut checkpoint.left_over);
     let checkpoint = chain.map_or_else(|| Checkpoint::PutOff(checkpoint.into()), Checkpoint::Loaded);
@@ -229,7 +231,7 @@ struct Batch {
 }
 
 /// What was found of a batch's parity or double.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Guard {
     None,
     Parity,
@@ -245,7 +247,7 @@ struct Scan<'a> {
     /// Batches before this are left over from a segment's earlier use.
     first: u64,
     /// The highest batch of which even a part was found. All before it were synced.
-    begun: u64,
+    begun: Option<u64>,
     batches: BTreeMap<u64, Batch>,
     segments: Vec<Segment>,
     /// Nothing tells what was in a block that can't be read.
@@ -254,7 +256,15 @@ struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     fn new(disk: &'a Disk, salt: Salt, first: u64) -> Self {
-        Self { disk, salt, first, begun: 0, batches: BTreeMap::new(), segments: Vec::new(), unreadable: None }
+        Self {
+            disk,
+            salt,
+            first,
+            begun: None,
+            batches: BTreeMap::new(),
+            segments: Vec::new(),
+            unreadable: None,
+        }
     }
 
     fn through(mut self, files: &[u64]) -> Result<Self, StoreError> {
@@ -306,7 +316,7 @@ impl<'a> Scan<'a> {
         for offset in (0..bytes.len()).step_by(BLOCK) {
             let batch = self.salt.unseal(&bytes[offset..]).filter(|(number, _)| *number >= self.first);
             let Some((number, body)) = batch else { continue };
-            self.begun = self.begun.max(number);
+            self.begun = self.begun.max(Some(number));
             let Some(body) = body else { continue };
             let blocks = offset / BLOCK..(offset + Salt::room(body.len())) / BLOCK;
             whole.push(Placed { number, body: bytes.slice_ref(body), guard: Guard::None, blocks });
@@ -323,7 +333,7 @@ impl<'a> Scan<'a> {
             segment.used += next - start;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
-            self.begun = self.begun.max(number);
+            self.begun = self.begun.max(Some(number));
             self.add(number, Batch { records, body, guard })?;
         }
         segment.note_gap(end..size);
@@ -351,17 +361,20 @@ fn with_parities(mut whole: Vec<Placed>, search: &Search) -> Vec<Placed> {
         // An earlier parity may lie just where a block of the next batch did not land.
         let place = |Mended { number, body, blocks }| Placed { number, body, guard: Guard::Spent, blocks };
         mended.extend(search.mend_within(gap.clone()).into_iter().map(place));
-        let is_guarded_by = |parity, it: &Placed| search.guards(parity, it.blocks.clone());
-        if let Some(last) = before.last_mut().filter(|it| !gap.is_empty() && is_guarded_by(gap.start, it)) {
-            gap.start += 1;
-            (last.guard, last.blocks.end) = (Guard::Parity, gap.start);
+        let guard = |is_whole| if is_whole { Guard::Parity } else { Guard::None };
+        if let Some(last) = before.last_mut() {
+            let (reach, is_whole) = search.guard(&last.blocks, true, &gap);
+            gap.start += reach;
+            last.blocks.end = gap.start;
+            last.guard = last.guard.max(guard(is_whole));
         }
-        if let Some(first) = after.first_mut().filter(|it| !gap.is_empty() && is_guarded_by(gap.end - 1, it))
-        {
-            gap.end -= 1;
-            (first.guard, first.blocks.start) = (Guard::Parity, gap.end);
+        if let Some(first) = after.first_mut() {
+            let (reach, is_whole) = search.guard(&first.blocks, false, &gap);
+            (first.guard, first.blocks.start) = (guard(is_whole), gap.end - reach);
         }
     }
+    // A single block can be mended from its weighted sum alone, wherever that lies.
+    mended.retain(|it| whole.iter().all(|whole| whole.number != it.number));
     whole.extend(mended);
     whole.sort_by_key(|it| it.blocks.start);
     whole

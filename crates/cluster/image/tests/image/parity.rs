@@ -64,29 +64,43 @@ fn log_ending_with(machine: &Machine, earlier: u64, blocks: usize) -> (Vec<Entry
 }
 
 #[test]
-fn any_one_block_of_the_last_batch_may_be_damaged_or_never_land() {
+fn any_two_blocks_of_the_last_batch_may_be_damaged_or_never_land() {
     // At either end of a segment, and alone in one.
-    for (earlier, blocks) in [(1, 1), (1, 2), (2, 2), (1, 5), (2, 5), (3, 17)] {
+    for (earlier, blocks) in [(1, 1), (2, 1), (1, 2), (2, 2), (1, 5), (2, 5), (3, 17)] {
         let machine = Machine::new();
         let (entries, before, after) = log_ending_with(&machine, earlier, blocks);
         let written = changed_blocks(&before, &after);
-        assert_eq!(written.len(), blocks + 1);
-        for place in &written {
-            for wrong in [block_of(&before, place), &[0x5a; BLOCK]] {
-                put_back(&machine, &after);
-                put(place, wrong);
-                assert!(machine.start().1.entries == entries, "{place:?} of {blocks} blocks");
+        assert_eq!(written.len(), blocks + 2);
+        let pairs = (0..written.len()).flat_map(|one| (0..=one).map(move |other| [one, other]));
+        for (pair, kind) in pairs.flat_map(|it| [0, 1, 2].map(|kind| (it, kind))) {
+            put_back(&machine, &after);
+            for place in pair.map(|it| &written[it]) {
+                let mut flipped = block_of(&after, place).to_vec();
+                flipped[place.1 / BLOCK % 7] ^= 0x40;
+                put(place, [block_of(&before, place), &[0x5a; BLOCK], &flipped][kind]);
             }
+            let (running, recovered) = machine.start();
+            assert!(recovered.entries == entries, "{pair:?} of {blocks} blocks, {kind}");
+            assert!(!running.store.had_broken_write());
         }
     }
 }
 
 #[test]
+fn a_last_batch_that_is_beyond_mending_is_reported() {
+    let machine = Machine::new();
+    let (entries, before, after) = log_ending_with(&machine, 2, 5);
+    changed_blocks(&before, &after)[2..5].iter().for_each(|place| put(place, &[0x5a; BLOCK]));
+    let (running, recovered) = machine.start();
+    assert!(recovered.entries == entries[..2] && running.store.had_broken_write());
+}
+
+#[test]
 fn a_batch_that_was_mended_outlasts_later_writes_and_restarts() {
-    for (earlier, bad) in [1, 2].into_iter().flat_map(|earlier| (0..4).map(move |bad| (earlier, bad))) {
+    for (earlier, bad) in [1, 2].into_iter().flat_map(|earlier| (0..5).map(move |bad| (earlier, bad))) {
         let machine = Machine::new();
         let (mut entries, before, after) = log_ending_with(&machine, earlier, 3);
-        put(&changed_blocks(&before, &after)[bad], &[0; BLOCK]);
+        [bad, (bad + 2) % 5].iter().for_each(|at| put(&changed_blocks(&before, &after)[*at], &[0; BLOCK]));
         for _ in 0..3 {
             let (mut running, recovered) = machine.start();
             assert!(recovered.entries == entries);
@@ -109,7 +123,7 @@ fn whichever_blocks_of_a_write_land_the_log_has_all_before_it_and_goes_on() {
             let lost = written.iter().enumerate().filter(|(at, _)| missing >> at & 1 == 1);
             lost.for_each(|(_, place)| put(place, block_of(&before, place)));
             let (mut running, recovered) = machine.start();
-            let mut kept = entries[..entries.len() - usize::from(missing.count_ones() > 1)].to_vec();
+            let mut kept = entries[..entries.len() - usize::from(missing.count_ones() > 2)].to_vec();
             assert!(recovered.entries == kept, "{missing:b}");
 
             kept.push(Entry { term: 2, ..noise(kept.len() as u64 + 1, 3) });
@@ -158,7 +172,7 @@ impl Writes for Counting {
 }
 
 #[test]
-fn a_small_batch_takes_one_block_more_than_its_own() {
+fn a_small_batch_takes_two_blocks_more_than_its_own() {
     let (folder, blocks) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let counter = Arc::clone(&blocks);
     let device = move || Box::new(Counting(Arc::clone(&counter), DirectWrites::default())) as _;
@@ -171,11 +185,11 @@ fn a_small_batch_takes_one_block_more_than_its_own() {
         while store.durable().unwrap() < ticket {
             std::thread::sleep(Duration::from_millis(1));
         }
-        assert_eq!(blocks.load(Ordering::Relaxed), size + 1);
+        assert_eq!(blocks.load(Ordering::Relaxed), size + 2);
     }
 }
 
-/// Each life ends in a write of which only some sectors land, and a block of the batch before that may be damaged too.
+/// Each life ends in a write of which only some sectors land, and two blocks of the batch before that may be damaged too.
 #[test]
 fn no_synced_batch_is_lost_through_many_torn_writes() {
     const SECTOR: usize = 512;
@@ -212,10 +226,8 @@ fn no_synced_batch_is_lost_through_many_torn_writes() {
                     .for_each(|(at, old)| put(&(place.0.clone(), at), old));
             }
             if synced > 0 && random.random() {
-                put(
-                    changed_blocks(&files[synced - 1], &files[synced]).choose(random).unwrap(),
-                    &[0x5a; BLOCK],
-                );
+                let written = changed_blocks(&files[synced - 1], &files[synced]);
+                (0..2).for_each(|_| put(written.choose(random).unwrap(), &[0x5a; BLOCK]));
             }
         }
     }

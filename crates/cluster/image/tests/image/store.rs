@@ -647,11 +647,13 @@ fn damage_to_a_synced_batch_is_mended_even_if_a_power_cut_has_torn_the_next() {
         running.sync().unwrap();
         drop(running);
 
-        // All of that write has landed, but for the sectors with its headers.
+        // All of that write has landed, but for the sectors with its header, and those that could mend that.
         let put = |path, at, bytes: &[u8]| {
             OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, at).unwrap()
         };
-        for (path, at) in places_of(&machine, TORN).into_iter().map(|(path, at)| (path, at - at % 512)) {
+        let (path, _) = places_of(&machine, TORN).remove(0);
+        for at in (0..fs::metadata(&path).unwrap().len()).step_by(4096) {
+            let path = path.clone();
             let old = before.get(&path).and_then(|bytes| bytes.get(at as usize..at as usize + 512));
             put(path, at, old.unwrap_or(&[0; 512]));
         }

@@ -70,6 +70,8 @@ pub(crate) struct Service {
     awaited_files: Option<Vec<ContentHash>>,
     pub first_fetch: FirstFetch,
     pub founding: Founding,
+    /// The last entry that the log had at the start, if a write after that was broken.
+    pub broken_after: Option<wire::witness::Position>,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
     /// They outlast the sandbox, as the log does.
@@ -96,6 +98,7 @@ impl Service {
             awaited_files: None,
             first_fetch: FirstFetch::default(),
             founding: Founding::default(),
+            broken_after: None,
             missing_files,
             blobs,
             sources: Sources::default(),

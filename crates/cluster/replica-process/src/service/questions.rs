@@ -68,7 +68,10 @@ impl Service {
                 self.send_point(request, file.context("nowhere to write")?.into(), replica)?;
                 Answer::Done
             }
-            Question::Details => Answer::Details(self.details(replica.clock.now())?),
+            Question::Details => Answer::Details(model::Details {
+                ends_in_broken_write: self.broken_after == Some(replica.last()),
+                ..self.details(replica.clock.now())?
+            }),
             Question::Surviving => Answer::Surviving(self.surviving(replica)),
             Question::Snapshot => {
                 self.snapshot(file.context("nowhere to write")?.into(), replica)?;
