@@ -247,6 +247,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 - [A frozen gateway read a newer write before an aborted one that lay in another of its queues](bug-queues-of-one-gateway.md), and the rest of that independent check.
 - [A fault of a node lost last requests that nothing conflicted with](bug-lost-last-requests.md).
+- [The last open losses](bug-last-open-losses.md). Three misorders, three lost last requests, two damaged blocks, and two clocks that jump.
 - [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
 - [A starved primary stays while its backups' cores are never idle](bug-starved-primary-stays.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).

@@ -39,7 +39,7 @@ So X can be saved only if we can know that it came later than that, or if Y wait
 - **A primary or gateway of 0.3** saves no horizon, or tells no place.
 
 Avoidable, and left: a gateway that has no lease and takes over 50 ms longer than usual to answer a new primary counts as frozen. And a path that has just become longer counts as a new queue for a while, so the limit is then a round trip of about 80 ms.
-An independent check found [a third](bug-queues-of-one-gateway.md#fresh-seeds), and that a place vouches for the order only within one queue.
+An independent check found [a third](bug-queues-of-one-gateway.md#fresh-seeds), and that a place vouches for the order only within one queue. All three are [mended now](bug-last-open-losses.md).
 
 ## Wrong guesses
 

@@ -17,7 +17,9 @@ Tests: `a_backlog_comes_out_of_the_rings_*`, in `xdp`, with two cards, and `no_c
 
 To try: the stamps could date a ring's packets exactly, and so save the last requests of a frozen gateway. That needs the gateway's clock to be the host's.
 
-## Open, by reading
+## Found by reading
+
+These were [taken up later](bug-last-open-losses.md).
 
 - A gateway of 0.3 dates an aborted request's repeats up to 50 ms later than it came, if it stood still, and may not say that it did. The margin was 50 ms and is now 97, so the 0.1 s can be 0.15 s if the first copy is lost.
   To take 50 ms off all of its repeats would make two such gateways' simultaneous requests stale at every failover of an upgrade.

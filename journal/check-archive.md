@@ -14,7 +14,7 @@ Afterwards each point of a running service was dated a millisecond after the las
 | Take no points while the two differ | one wrong clock of three would stop all archiving |
 | **Count on from when the two last agreed** | neither clock can do harm alone. Only an archive that starts with a disagreement has no time, and says so |
 
-A difference under a minute still passes, and so does a jump of both clocks.
+A difference under a minute still passes, and so did [a jump of both clocks](bug-last-open-losses.md#two-clocks-that-jump).
 
 **A lost base file was not listed, and could take an hour to come again.** With `blobs` deleted, `restore` refused, but `--list` and `status` showed nothing. The next point brought the program's own files, but not the system files that it had claimed, which only a point with a digest lists. Now such damage is listed, and makes a check due.
 
