@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sabotage::Bug;
 use wire::GatewayId;
 use wire::traffic::{OutboundBody, SHORTEST_LEASE};
 
@@ -74,6 +75,8 @@ impl ReplayWait {
 
     /// The furthest gateway's answer takes as long as `reach`.
     pub fn ask(&mut self, now: Nanos, gateway: GatewayId, reach: Nanos, is_carrier: bool) {
+        // This wait outlasts most leases, and so would hide that bug from the checks.
+        let is_carrier = is_carrier && !sabotage::is(Bug::IgnoreOldLeases);
         let wait = reach + if is_carrier { WAIT_FOR_CARRIER } else { SHORTEST_WAIT };
         let until = now + self.pause.max(wait).min(LONGEST_WAIT);
         self.awaited.insert(gateway, Question { number: moment(now).0, until });

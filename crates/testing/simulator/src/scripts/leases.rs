@@ -33,6 +33,17 @@ fn a_holder_that_is_silent_is_waited_out() {
     assert!(times.iter().all(|it| *it > SHORTEST_LEASE * 3 / 4), "{times:?}");
 }
 
+/// The wait for its replay outlasts the shortest lease, so only a long one shows the fence by itself.
+#[test]
+fn a_holder_with_a_long_lease_is_waited_out() {
+    let times = failovers_after(|world| {
+        world.strike([Fault::Queue(1, 350 * STEP)]);
+        world.run_for(4 * SECOND).unwrap();
+        world.strike([Fault::Pause(MACHINES + 1)]);
+    });
+    assert!(times.iter().all(|it| *it > 750 * STEP), "{times:?}");
+}
+
 #[test]
 fn a_dead_gateway_that_holds_no_lease_is_not_waited_for() {
     let times = failovers_after(|world| {
