@@ -334,7 +334,7 @@ impl Pass<'_> {
     }
 
     /// Makes at most one change for the better: to more racks, off a full node, off a hot one, or towards even load.
-    /// With no `fair_share` it copies nothing. During repairs, a node that is at ease keeps its primaries.
+    /// With no `fair_share` it copies nothing. During repairs and after flights, a node that is at ease keeps its primaries.
     fn balance(&mut self, service: &mut Cow<Service>, health: &Health, fair_share: Option<i32>) {
         let (mut members, timers) = (service.placement.members, self.timers);
         // The fullest node gives first, and among equals a backup, whose move no client notices.
@@ -359,7 +359,8 @@ impl Pass<'_> {
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };
-        if self.is_repairing && source.is_at_ease() {
+        let follows_a_flight = heir.into_iter().chain([primary]).any(|node| timers.has_seen_a_flight(node));
+        if (self.is_repairing || follows_a_flight) && source.is_at_ease() {
             return;
         }
         // Moving a service that does little would cool nothing.

@@ -90,6 +90,8 @@ struct NodePeriod {
     deposed: Option<Instant>,
     /// How often services have fled from it after it had settled again.
     flights: u32,
+    /// When a service last fled from it or to it.
+    last_flight: Option<Instant>,
 }
 
 impl Timers {
@@ -126,14 +128,23 @@ impl Timers {
                 losses: 0,
                 deposed: None,
                 flights: 0,
+                last_flight: None,
             });
             period.disk_hangs = disk_hangs;
             let lasted = now - period.since;
             if (period.alive, period.draining) != (alive, draining) {
                 let was_lost = !period.alive && lasted >= self.timeouts.grace && !fleet.keeps_seats(*node);
                 let losses = period.losses + u32::from(was_lost);
-                *period =
-                    NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None, flights: 0 };
+                *period = NodePeriod {
+                    alive,
+                    draining,
+                    disk_hangs,
+                    since: now,
+                    losses,
+                    deposed: None,
+                    flights: 0,
+                    last_flight: None,
+                };
             } else if alive && lasted >= self.timeouts.forgiveness() {
                 period.losses = 0;
             }
@@ -164,6 +175,9 @@ impl Timers {
                 self.nodes.entry(last).and_modify(|period| {
                     (period.deposed, period.flights) = (Some(now), period.flights + u32::from(is_anew));
                 });
+                for end in [last, primary].into_iter().filter(|_| health.flight().is_some()) {
+                    self.nodes.entry(end).and_modify(|period| period.last_flight = Some(now));
+                }
             }
             for member in service.placement.members.into_iter().chain(service.stand_in.map(|it| it.absent)) {
                 let progressing =
@@ -243,6 +257,12 @@ impl Timers {
         let is_as_found =
             |it: &NodePeriod| it.alive && Some(it.since) == self.first_look && it.deposed.is_none();
         self.nodes.get(&node).is_some_and(|it| !it.disk_hangs && (self.has_settled(node) || is_as_found(it)))
+    }
+
+    /// Whether its count of primaries comes of what clients have felt. To even that out would undo it.
+    pub(super) fn has_seen_a_flight(&self, node: NodeId) -> bool {
+        let last = self.nodes.get(&node).and_then(|period| period.last_flight);
+        last.is_some_and(|at| self.now - at < self.timeouts.forgiveness())
     }
 
     pub(super) fn has_settled(&self, node: NodeId) -> bool {

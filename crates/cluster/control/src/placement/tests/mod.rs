@@ -415,6 +415,29 @@ fn a_node_gets_no_primary_back_while_it_is_slow_and_ever_later_if_they_keep_flee
 }
 
 #[test]
+fn nodes_that_are_at_ease_keep_the_primaries_that_have_fled_to_them_for_an_hour() {
+    let mut world = World::new(6, 3).with_services(24);
+    world.millicores = world.fleet.services.keys().map(|id| (*id, 300)).collect();
+    world.pass(60);
+    world.unfit = Some(node(1));
+    world.obey();
+    for report in world.fleet.reports.values_mut().flat_map(|reports| reports.values_mut()) {
+        report.replica.handed_over = true;
+        report.replica.flight = Some(model::Flight { from: node(1), lack: model::Lack::Cores });
+    }
+    world.decide();
+    world.unfit = None;
+    let primaries = |world: &World| {
+        Vec::from_iter(world.fleet.services.values().map(|it| world.fleet.health(it).primary()))
+    };
+    let after_flight = primaries(&world);
+    world.pass(3600);
+    assert_eq!(primaries(&world), after_flight);
+    world.pass(300);
+    assert!(primaries(&world).contains(&Some(node(1))));
+}
+
+#[test]
 fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn() {
     let mut world = World::new(8, 8).with_services(128);
     world.pass(60);
