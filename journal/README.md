@@ -151,6 +151,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
 - [Moving by what clients feel](moving-by-waits.md). The trials go: a primary hands over to a backup that has room, and welcomes it.
 - [Balance leaves alone what clients' waits have arranged](balance-after-flights.md). A node at ease hands nothing over for mere counts, for an hour after a flight.
+- [Where a primary would get more, and when a difference is chance](room-by-trials.md). Trials for machines with no idle time, a margin for random stops, and machines that tell of their own pauses.
 - [Where a failover's time goes on a full machine](stall-timelines.md). Give the busiest connection more turns, and keep pulses on.
 - [A quicker crash](a-quicker-crash.md). A steady machine is late after 25 ms, and a link forgets the round trip that a pause has spoiled. The backlog is what is left.
 - [What is left of a failover's stall](stalls-at-peak.md). Neither an earlier opening of the backups' link nor giving the backlog oldest first was kept.

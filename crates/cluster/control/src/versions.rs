@@ -39,6 +39,11 @@ impl Versions {
         self.protocol >= 7
     }
 
+    /// Whether its control daemons let a node read of its own drain and maintenance.
+    pub fn tells_of_leave(&self) -> bool {
+        self.protocol >= 7
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

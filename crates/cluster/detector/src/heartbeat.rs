@@ -118,6 +118,8 @@ pub struct Heartbeat {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Postscript {
+    /// The longest for which the sender has lately been held up, in milliseconds.
+    pause: u8,
     room: Option<Room>,
     /// Each with the place of its replica in the heartbeat.
     notes: Vec<(usize, Note)>,
@@ -178,9 +180,9 @@ pub struct Detector {
 impl Detector {
     pub fn new(largest_message: usize) -> Self {
         let (hosted, placements_changed, serials, ticks, peers) = Default::default();
-        // A service's id, its health and a short note take at most 22 bytes. The rest, with the long notes, takes that of eight.
+        // A service's id, its health and a short note take at most 22 bytes. The rest, with the long notes, takes that of nine.
         Self {
-            replicas_per_heartbeat: largest_message / 22 - 8,
+            replicas_per_heartbeat: largest_message / 22 - 9,
             hosted,
             placements_changed,
             serials,
@@ -220,7 +222,7 @@ impl Detector {
         self.pressed_until = Some(now + PRESSURE_COUNTS_FOR);
     }
 
-    /// Follows [`host`](Self::host): what that replica last said of its clients, and when, unless they don't wait.
+    /// Follows [`host`](Self::host): what that replica last said of its clients, and when.
     pub fn note_waiting(&mut self, service: ServiceId, word: Option<&(Moment, Waiting)>) {
         let is_starved = |it: &&Hosted| it.health.is_some_and(|it| it.shortage == Shortage::Total);
         match self.hosted.get(&service).filter(is_starved) {
@@ -235,8 +237,28 @@ impl Detector {
         self.moves.wants_readings()
     }
 
+    /// Whether an ordinary thread should run all that it can, so that the readings tell its share.
+    pub fn wants_trial(&self) -> bool {
+        self.moves.wants_trial()
+    }
+
     pub fn note_reading(&mut self, reading: Reading) {
         self.moves.note_reading(reading);
+    }
+
+    /// While it is drained, in maintenance or stopping, no primary comes here for want of cores.
+    pub fn set_to_lead_nothing(&mut self, is_so: bool) {
+        self.moves.welcomes_none = is_so;
+    }
+
+    /// The caller's thread has woken so much later than it should have.
+    pub fn note_own_pause(&mut self, now: Moment, pause: Duration) {
+        self.peers.timeouts.pauses.note_own(now, pause);
+    }
+
+    /// For a moment at which nothing is heard or sent, before [`host`](Self::host).
+    pub fn set_time(&mut self, now: Moment) {
+        self.moves.set_time(now);
     }
 
     /// Whether it sends or expects any.
@@ -283,11 +305,14 @@ impl Detector {
         if heartbeat.is_pressed || self.pressed_until.is_some() {
             self.peers.note_pressure(from);
         }
+        if let Some(Postscript { pause, .. }) = heartbeat.postscript {
+            self.peers.timeouts.pauses.hear(from, Duration::from_millis(pause.into()));
+        }
         self.moves.hear_room(from, heartbeat.postscript.as_ref().and_then(|it| it.room));
         for (place, (service, health)) in heartbeat.replicas.into_iter().enumerate() {
             let note = match &heartbeat.postscript {
                 Some(postscript) => postscript.notes.iter().find(|it| it.0 == place).map(|it| it.1),
-                None => (health.primary && health.shortage != Shortage::None).then_some(Note::Waits),
+                None => (health.primary && health.shortage != Shortage::None).then_some(Note::Starves),
             };
             if health.primary {
                 self.moves.note_successor(service);
@@ -401,6 +426,7 @@ impl Detector {
         }
         self.serials.retain(|node, _| shared.contains_key(node));
         let (mut heartbeats, is_pressed) = (Vec::new(), self.pressed_until.is_some());
+        let pause = u8::try_from(self.peers.timeouts.pauses.own().as_millis()).unwrap_or(u8::MAX);
         for (node, replicas) in shared {
             let (reception, serial) = (self.peers.reception_of(node), self.serials.entry(node).or_default());
             for replicas in replicas.chunks(self.replicas_per_heartbeat).map(<[_]>::to_vec) {
@@ -411,7 +437,7 @@ impl Detector {
                 let is_large = serial.is_multiple_of(2) && has_clients();
                 let notes = (0..).zip(&replicas);
                 let notes = notes.filter_map(|(place, it)| Some((place, moves.note_for((it.0, node))?)));
-                let postscript = Some(Postscript { room, notes: notes.collect() });
+                let postscript = Some(Postscript { pause, room, notes: notes.collect() });
                 heartbeats.push((
                     node,
                     Heartbeat {

@@ -18,6 +18,7 @@ mod heartbeat;
 mod link;
 mod loss;
 mod moves;
+mod pauses;
 mod peers;
 mod pulses;
 pub mod settings;

@@ -82,7 +82,7 @@ struct Watch {
 pub(crate) struct Peers {
     watches: BTreeMap<Peer, Watch>,
     links: BTreeMap<NodeId, Link>,
-    timeouts: Timeouts,
+    pub timeouts: Timeouts,
     last_tick: Option<Moment>,
     /// A clock that runs only while ticks come.
     awake: Moment,
@@ -222,7 +222,7 @@ impl Peers {
     }
 
     pub fn count_pulses(&mut self, now: Moment) {
-        self.pulses.look(now, &Vec::from_iter(self.pulsing()));
+        self.pulses.look(now, &Vec::from_iter(self.pulsing()), &self.timeouts.pauses);
         for (peer, watch) in &mut self.watches {
             if let Some(Verdict::Alive(incarnation) | Verdict::Busy(incarnation)) = watch.verdict
                 && watch.last.is_some_and(Health::has_pulses)
@@ -246,6 +246,9 @@ impl Peers {
         let elapsed = self.last_tick.replace(now).map_or(INTERVAL, |last| now - last);
         self.awake = self.awake + elapsed.min(INTERVAL);
         self.timeouts.forget_old_lapses(self.awake);
+        let heard = self.watches.iter().filter(|(_, watch)| self.awake < watch.heard + ABSENT);
+        let heard = BTreeSet::from_iter(heard.map(|((_, node), _)| *node));
+        self.timeouts.pauses.review(|node| heard.contains(&node));
         self.evacuations.forget_old(self.awake);
         let urgent = self.watches.iter().filter(|(_, watch)| watch.last.is_some_and(Health::is_urgent));
         self.urgent = urgent.map(|((_, node), _)| *node).collect();

@@ -8,11 +8,10 @@ use std::time::Duration;
 use model::NodeId;
 use state::Moment;
 
+use crate::pauses::{Longest, Pauses};
 use crate::settings::heartbeats::INTERVAL;
 use crate::settings::link::PRESSURE_COUNTS_FOR;
-use crate::settings::pulses::{
-    DELAY_COUNTS_FOR, GRACE, GRACE_IF_STEADY, MARGIN, PROBATION, PULSE, STEADY_AFTER,
-};
+use crate::settings::pulses::{GRACE, GRACE_IF_STEADY, MARGIN, PROBATION, PULSE, STEADY_AFTER};
 
 #[derive(Default)]
 struct Record {
@@ -23,8 +22,9 @@ struct Record {
     arrivals: Option<[Option<Moment>; 2]>,
     /// As of the last look.
     silence: Duration,
-    /// The longest delay that still counts, and until when.
-    delay: (Duration, Moment),
+    delay: Longest,
+    /// What machines' own word gives reason to expect.
+    pause: Duration,
     pressed_until: Option<Moment>,
 }
 
@@ -33,13 +33,7 @@ impl Record {
     fn grace(&self) -> Option<Duration> {
         let is_steady = self.watched >= STEADY_AFTER && self.pressed_until.is_none();
         let least = if is_steady { GRACE_IF_STEADY } else { GRACE };
-        (self.watched >= PROBATION).then(|| least.max(self.delay.0 * MARGIN))
-    }
-
-    fn note_delay(&mut self, awake: Moment, delay: Duration) {
-        if delay >= self.delay.0 || awake >= self.delay.1 {
-            self.delay = (delay, awake + DELAY_COUNTS_FOR);
-        }
+        (self.watched >= PROBATION).then(|| least.max(self.delay.span.max(self.pause) * MARGIN))
     }
 }
 
@@ -64,12 +58,13 @@ impl Pulses {
     }
 
     /// `expected` are the nodes that should be sending pulses.
-    pub fn look(&mut self, now: Moment, expected: &[NodeId]) {
+    pub fn look(&mut self, now: Moment, expected: &[NodeId], pauses: &Pauses) {
         let step = (now - std::mem::replace(&mut self.last_look, now)).min(PULSE);
         let age = |arrived: Option<Moment>| arrived.map_or(Duration::ZERO, |at| (now - at).min(step));
         self.awake = self.awake + step;
         expected.iter().for_each(|node| _ = self.records.entry(*node).or_default());
         for (node, record) in &mut self.records {
+            record.pause = pauses.expected_of(*node);
             record.pressed_until.take_if(|until| self.awake >= *until);
             record.expected_for =
                 if expected.contains(node) { record.expected_for + step } else { Duration::ZERO };
@@ -81,7 +76,7 @@ impl Pulses {
             record.watched += step;
             record.silence += step;
             if let Some([first, last]) = arrivals {
-                record.note_delay(self.awake, record.silence.saturating_sub(age(first) + PULSE));
+                record.delay.note(self.awake, record.silence.saturating_sub(age(first) + PULSE));
                 record.silence = age(last);
             }
         }

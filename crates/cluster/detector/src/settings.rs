@@ -55,6 +55,8 @@ pub mod moves {
     pub const LONG: Duration = ms(100);
     /// No burst explains this, and it leaves no time to wait for another primary's move.
     pub const URGENT: Duration = ms(250);
+    /// Nor is that worth waiting for on a machine from which this share is withheld.
+    pub const HOPELESS: f32 = 0.5;
     pub const MOST_AT_ONCE: usize = 8;
     /// An epoch this large takes its time on any link.
     pub const BULKY: u64 = 4 << 20;
@@ -62,6 +64,16 @@ pub mod moves {
     pub const READING: Duration = heartbeats::INTERVAL;
     /// How many readings a judgement needs, and how many are kept.
     pub const READINGS: Range<usize> = 3..7;
+    /// Where single readings scatter, the mean of so many is compared too.
+    pub const LATELY: usize = 25;
+    /// By so many standard deviations of a reading, the best of three and that mean may be too high by chance.
+    pub const BY_CHANCE: (f32, f32) = (5.0, 1.0);
+    pub const SCATTER_COUNTS_FOR: Duration = pulses::DELAY_COUNTS_FOR;
+    /// A trial lasts so many readings, the next comes no sooner than this, and its result holds until that has ended.
+    pub const TRIAL: usize = 3;
+    pub const BETWEEN_TRIALS: Duration = ms(600);
+    pub const TRIAL_HOLDS_FOR: Duration = ms(1000);
+    pub const MOST_PAUSE_BETWEEN_CALLS: Duration = ms(2400);
     /// A machine's usual idle time is a moving average over this long, which outlasts a burst.
     pub const USUAL_OVER: Duration = ms(2000);
     /// For so long a heartbeat's word of room holds, and a request for a welcome.
@@ -80,13 +92,30 @@ pub mod moves {
     pub const FULLER_BY: f32 = 4.0;
     pub const HEADROOM: f32 = 1.5;
     pub const LEAST_ROOM: f32 = 0.25;
+    /// Once clients have waited for so long, the usual idle time shows the cause, and less will do.
+    pub const CHRONIC: Duration = ms(3000);
+    pub const HEADROOM_IF_CHRONIC: f32 = 1.2;
     /// It also counts as fuller for a service that is denied this share of what it wants, for so long. With that much of
     /// a core, its threads may only be waiting for each other.
     pub const SHUT_OUT: (f32, Duration, f32) = (0.8, process::STARVED, 0.4);
+    /// A machine with nothing to spare does if a thread gets so many times as much there as on a slower one. If neither
+    /// is slower, it takes that many times, and a service that is denied this share of what it wants.
+    pub const MORE_IF_FASTER: f32 = 1.5;
+    pub const MORE_IF_EMPTIER: f32 = 3.0;
+    pub const CROWDED_OUT: f32 = 0.67;
+    pub const CROWDING_COUNTS_FOR: Duration = ms(400);
+    /// Among unsteady machines it takes that many times, until clients have waited for longer than a stop's backlog lasts.
+    pub const MORE_IF_UNSTEADY: f32 = 10.0;
+    pub const AFTER_A_STOP: Duration = ms(800);
+    /// After that, fewer times will do, if none of the other machine's own clients have lately waited long.
+    pub const MORE_IF_ALONE: f32 = 2.0;
+    /// A trial is too short to compare smaller shares.
+    pub const LEAST_SHARE: f32 = 0.08;
     /// A new primary fills its machine by catching up.
     pub const SETTLING: Duration = ms(1000);
 
-    /// A primary that has not handed over in this time is deposed. If that fails too, it stays after that time.
+    /// A primary that has not handed over in this time is deposed, and one that is silent in half of it. If that fails
+    /// too, it stays after that time.
     pub const HANDOVER: Duration = ms(200);
     pub const GIVEN_UP_AFTER: Duration = ms(1500);
     /// A service rests after a move, and twice as long after each further one, until it has stayed for so much longer.
@@ -111,6 +140,8 @@ pub mod timeout {
     pub const MARGIN: u32 = 3;
     /// A longer silence was a failure, and says nothing about the next.
     pub const LONGEST_LAPSE: Duration = ms(2000);
+    /// The shorter pauses that [pulses](super::pulses) remember for minutes earn this many times their length.
+    pub const MARGIN_OVER_PAUSES: u32 = 2;
     pub const LAPSE_COUNTS_FOR: Duration = ms(10_000);
     /// After such a failure the replica is reported as *absent*, and another copy is begun.
     pub const ABSENT: Duration = LONGEST_LAPSE;

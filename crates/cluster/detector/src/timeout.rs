@@ -11,13 +11,17 @@ use model::NodeId;
 use state::Moment;
 
 use crate::Health;
+use crate::pauses::{Pauses, second_longest};
 use crate::settings::heartbeats::{INTERVAL, SLOW_EVERY};
-use crate::settings::timeout::{LAPSE_COUNTS_FOR, LONGEST, LONGEST_LAPSE, MARGIN, SHORTEST};
+use crate::settings::timeout::{
+    LAPSE_COUNTS_FOR, LONGEST, LONGEST_LAPSE, MARGIN, MARGIN_OVER_PAUSES, SHORTEST,
+};
 
 #[derive(Default)]
 pub(crate) struct Timeouts {
     /// Each node's longest lapse, and when it ended.
     lapses: BTreeMap<NodeId, (Duration, Moment)>,
+    pub pauses: Pauses,
 }
 
 impl Timeouts {
@@ -36,10 +40,10 @@ impl Timeouts {
     /// For a replica on `node` that last said this.
     pub fn after(&self, node: NodeId, last: Option<Health>) -> Duration {
         let Some(last) = last.filter(|health| health.primary) else { return LONGEST };
-        let (_, shared) = self.lapses.values().fold(Default::default(), |(worst, second), (lapse, _)| {
-            (Duration::max(worst, *lapse), Duration::max(second, worst.min(*lapse)))
-        });
-        (self.lapse_of(node).max(shared) * MARGIN).clamp(SHORTEST, LONGEST) + skipped(last) * MARGIN
+        let shared = second_longest(self.lapses.values().map(|(lapse, _)| *lapse));
+        let for_pauses = INTERVAL + self.pauses.expected_of(node) * MARGIN_OVER_PAUSES;
+        let for_lapses = self.lapse_of(node).max(shared) * MARGIN;
+        for_lapses.max(for_pauses).clamp(SHORTEST, LONGEST) + skipped(last) * MARGIN
     }
 
     fn lapse_of(&self, node: NodeId) -> Duration {

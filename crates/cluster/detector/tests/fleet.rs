@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use detector::settings::moves::{NOTICEABLE, READING, USUAL_OVER};
+use detector::settings::moves::USUAL_OVER;
 use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{Activity, Detector, Health, Heartbeat, Incarnation, Reading, Verdict, Waiting};
 use model::{NodeId, ServiceId};
@@ -18,6 +18,15 @@ struct Machine {
     withheld: f32,
     /// The cores that other programs keep busy.
     taken: f32,
+    /// Their threads that share the rest with the services, and would use all of it.
+    crowd: usize,
+    /// The share that its host withholds in random spells, and their mean length in steps.
+    spells: Option<(f32, f32)>,
+    /// In the reading that is under way.
+    read_steps: f32,
+    read_withheld: f32,
+    read_share: f32,
+    trial_steps: u32,
     /// In the reading that is under way, and over the last seconds.
     idle: f32,
     usually_idle: f32,
@@ -65,6 +74,12 @@ fn noise(seed: u64) -> f32 {
     ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) as f32 / (1 << 24) as f32
 }
 
+impl Machine {
+    fn stands_still(&self) -> bool {
+        self.spells.is_some() && self.withheld > 0.0
+    }
+}
+
 impl Service {
     fn new(members: [usize; 3], demand: f32) -> Self {
         let (used, backlog, sleeps, word, handover) = Default::default();
@@ -82,7 +97,23 @@ impl Fleet {
         let machine = |_| {
             let (withheld, taken, idle, inbox, suspicions) = Default::default();
             let (detector, usually_idle) = (Detector::new(1200), cores);
-            Machine { detector, cores, withheld, taken, idle, usually_idle, inbox, suspicions }
+            let (crowd, spells, read_steps, read_withheld, read_share, trial_steps) = Default::default();
+            Machine {
+                detector,
+                cores,
+                withheld,
+                taken,
+                crowd,
+                spells,
+                read_steps,
+                read_withheld,
+                read_share,
+                trial_steps,
+                idle,
+                usually_idle,
+                inbox,
+                suspicions,
+            }
         };
         let (machines, services) = ((0..machines).map(machine).collect(), services.into_iter().collect());
         let mut fleet =
@@ -126,18 +157,28 @@ impl Fleet {
             let is_burst = self.has_bursts && noise(*id << 32 | u64::from(self.steps / 20)) < 0.1;
             service.backlog += service.demand * STEP * if is_burst { 2.0 } else { 1.0 } / 1.1;
         }
+        if let Some((share, length)) = machine.spells {
+            let is_in_one = machine.withheld > 0.0;
+            let change = if is_in_one { 1.0 / length } else { share / (1.0 - share) / length };
+            let changes = noise((index as u64 + 1000) << 32 | u64::from(self.steps)) < change;
+            machine.withheld = if is_in_one != changes { 0.99 } else { 0.0 };
+        }
         let speed = 1.0 - machine.withheld;
+        let is_tried = machine.detector.wants_trial();
+        let others = machine.crowd + usize::from(is_tried);
         let wanted =
             |it: &Service| (it.backlog / STEP / speed).min(it.most) * f32::from(it.handover.is_none());
         led.sort_by(|one, other| wanted(one.1).total_cmp(&wanted(other.1)));
-        let (mut left, count) = (machine.cores - machine.taken, led.len());
-        for (place, (id, service)) in led.into_iter().enumerate() {
-            let (wanted, fair) = (wanted(service), left / (count - place) as f32);
+        let mut left = machine.cores - machine.taken;
+        let mut threads = led.iter().map(|(_, it)| it.most).sum::<f32>() + others as f32;
+        for (id, service) in led {
+            let (wanted, fair) = (wanted(service), left * service.most / threads);
+            threads -= service.most;
             let got = wanted.min(fair);
             (left, service.used) = (left - got, got * speed);
             service.backlog = (service.backlog - service.used * STEP).max(0.0);
             self.longest_wait = self.longest_wait.max(service.wait());
-            if self.steps.is_multiple_of(STEPS_IN_A_WINDOW) {
+            if self.steps.is_multiple_of(STEPS_IN_A_WINDOW) && !machine.stands_still() {
                 let waiting = Waiting {
                     wait: Duration::from_secs_f32(service.wait()),
                     used: service.used.min(1.0),
@@ -146,21 +187,37 @@ impl Fleet {
                     heirs: service.members.into_iter().filter(|it| *it != index).map(node).collect(),
                     ..Waiting::default()
                 };
-                service.word = (waiting.wait >= NOTICEABLE).then_some((now, waiting));
+                service.word = Some((now, waiting));
             }
             if let Some((_, heir)) = service.handover.take_if(|(ends, _)| self.steps >= *ends) {
                 (service.primary, service.word) = (heir, None);
                 self.moves.push((self.steps, id as usize, heir));
             }
         }
-        machine.idle += left * PULSE.div_duration_f32(READING);
+        let of_each_other = (left / others.max(1) as f32).min(1.0);
+        left -= of_each_other * others as f32;
+        machine.trial_steps += u32::from(is_tried);
+        machine.read_share += of_each_other * speed * f32::from(is_tried);
+        machine.read_steps += 1.0;
+        machine.read_withheld += machine.withheld;
+        machine.idle += left;
         machine.usually_idle += (left - machine.usually_idle) * PULSE.div_duration_f32(USUAL_OVER);
     }
 
     fn beat(&mut self, index: usize) {
-        let now = self.now();
-        let Machine { detector, inbox, idle, usually_idle, withheld, suspicions, .. } =
-            &mut self.machines[index];
+        let (now, stands_still) = (self.now(), self.machines[index].stands_still());
+        let Machine {
+            read_steps,
+            detector,
+            inbox,
+            idle,
+            usually_idle,
+            read_withheld,
+            read_share,
+            cores,
+            suspicions,
+            ..
+        } = &mut self.machines[index];
         for (from, bytes) in inbox.drain(..) {
             detector.hear(from, Some(now), Heartbeat::decode(&bytes).unwrap());
         }
@@ -171,11 +228,16 @@ impl Fleet {
         let is_starved = |(_, verdict): &(_, Verdict)| matches!(verdict, Verdict::Starved(_));
         *suspicions += detector.changes().into_iter().filter(is_starved).count();
         let is_tick = (self.steps + index as u32).is_multiple_of(IN_AN_INTERVAL);
-        let is_read = is_tick && detector.wants_readings();
-        if is_read {
-            detector.note_reading(Reading { idle: *idle, usually_idle: *usually_idle, withheld: *withheld });
+        // A stop makes one long reading.
+        let is_read = *read_steps >= IN_AN_INTERVAL as f32 && !stands_still;
+        if is_read && detector.wants_readings() {
+            let (share, cores) =
+                (detector.wants_trial().then_some(*read_share / *read_steps), *cores as usize);
+            let (idle, usually_idle, withheld) =
+                (*idle / *read_steps, *usually_idle, *read_withheld / *read_steps);
+            detector.note_reading(Reading { idle, usually_idle, withheld, cores, share });
         }
-        *idle *= f32::from(!is_tick);
+        [idle, read_steps, read_withheld, read_share].into_iter().for_each(|it| *it *= f32::from(!is_read));
         for (id, service) in (0..).zip(&self.services).filter(|(_, it)| it.members.contains(&index)) {
             let health = Health::new(Verdict::Alive(Incarnation(1)), service.primary == index);
             let peers = service.members.into_iter().filter(|it| *it != index).map(node);
@@ -242,6 +304,98 @@ fn when_all_are_equally_short_at_most_one_in_twenty_moves_in_five_minutes() {
 }
 
 #[test]
+fn when_all_lose_time_in_random_spells_at_most_one_in_twenty_moves_in_five_minutes() {
+    let cases = [
+        (0.1, 2.0, 0.9),
+        (0.1, 8.0, 0.7),
+        (0.3, 2.0, 0.7),
+        (0.3, 5.0, 0.9),
+        (0.5, 2.0, 0.5),
+        (0.65, 2.0, 0.7),
+    ];
+    let moves = cases.map(|(share, length, busy)| {
+        let mut fleet = Fleet::even(5, 2.0, 2, busy * (1.0 - share));
+        fleet.machines.iter_mut().for_each(|it| it.spells = Some((share, length)));
+        fleet.run(300);
+        fleet.moves.len()
+    });
+    assert!(20 * moves.iter().sum::<usize>() <= 10 * cases.len(), "{moves:?}");
+}
+
+/// Its two backups have one primary each, which leaves them less than one and a half times what it uses.
+#[test]
+fn a_primary_that_stays_behind_on_an_overfull_machine_goes_where_it_just_fits() {
+    let members = [[0, 1, 2], [0, 1, 2], [0, 1, 2], [1, 0, 2], [2, 0, 1]];
+    let mut fleet = Fleet::of(3, 2.0, members.map(|it| Service::new(it, 0.0001)));
+    fleet.has_bursts = false;
+    fleet.machines[1..].iter_mut().for_each(|it| it.taken = 0.3);
+    fleet.services.iter_mut().for_each(|it| it.demand = 0.85);
+    fleet.run(60);
+    assert!(fleet.moves.len() == 1 && fleet.longest_wait < 1.0, "{:?} {}", fleet.moves, fleet.longest_wait);
+}
+
+#[test]
+fn a_machine_that_loses_far_more_in_spells_than_the_others_do_is_left() {
+    for (others, longest) in [(0.0, 0.5), (0.05, 0.7), (0.2, 1.0)] {
+        let mut fleet = Fleet::even(5, 2.0, 2, 0.45);
+        fleet.machines.iter_mut().for_each(|it| it.spells = Some((others, 2.0)));
+        fleet.run(30);
+        fleet.machines[0].spells = Some((0.7, 4.0));
+        fleet.run(30);
+        assert!(fleet.led_by(0) == 0 && fleet.longest_wait < longest, "{others}: {}", fleet.longest_wait);
+    }
+}
+
+#[test]
+fn a_crowded_machine_is_left_for_one_with_no_idle_time_if_a_thread_gets_far_more_there() {
+    for (here, there, moves) in [(20, 1, 1), (20, 3, 1), (20, 12, 0), (20, 20, 0), (4, 3, 0)] {
+        let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.22)]);
+        fleet.has_bursts = false;
+        (0..).zip(&mut fleet.machines).for_each(|(at, it)| it.crowd = if at == 0 { here } else { there });
+        fleet.run(60);
+        assert_eq!(fleet.moves.len(), moves, "{here} {there}");
+        assert!(moves == 0 || fleet.longest_wait < 0.6, "{here} {there}: {}", fleet.longest_wait);
+        // Of 6,000 steps.
+        assert!(fleet.machines.iter().all(|it| it.trial_steps < 400), "trials in vain must be rare");
+    }
+}
+
+#[test]
+fn a_primary_that_stays_behind_in_a_crowd_goes_to_a_full_machine_only_if_that_one_keeps_up() {
+    for (others_demand, moves) in [(0.1, 1), (0.7, 0)] {
+        let services = [([0, 1, 2], 0.22), ([1, 0, 2], others_demand), ([2, 0, 1], others_demand)];
+        let mut fleet = Fleet::of(3, 1.0, services.map(|(members, demand)| Service::new(members, demand)));
+        fleet.has_bursts = false;
+        fleet.machines.iter_mut().zip([7, 1, 1]).for_each(|(it, crowd)| it.crowd = crowd);
+        fleet.machines[1..].iter_mut().for_each(|it| it.taken = 0.3);
+        fleet.run(30);
+        assert_eq!(fleet.moves.len(), moves, "{others_demand}: {:?}", fleet.moves);
+    }
+}
+
+#[test]
+fn a_slow_machines_primaries_go_to_different_full_ones() {
+    let mut fleet = Fleet::of(3, 2.0, [(); 2].map(|()| Service::new([0, 1, 2], 0.4)));
+    fleet.machines[1..].iter_mut().for_each(|it| it.crowd = 3);
+    fleet.machines[0].withheld = 0.9;
+    fleet.run(30);
+    assert_eq!(([1, 2].map(|it| fleet.led_by(it)), fleet.moves.len()), ([1, 1], 2));
+    assert!(fleet.longest_wait < 0.6, "{}", fleet.longest_wait);
+}
+
+#[test]
+fn a_node_that_is_to_lead_nothing_is_no_heir_though_it_has_the_most_room() {
+    for (withheld, heirs) in [(0.0, &[1][..]), (0.8, &[])] {
+        let mut fleet = Fleet::of(3, 2.0, [Service::new([0, 1, 2], 0.4)]);
+        fleet.machines[2].detector.set_to_lead_nothing(true);
+        (fleet.machines[0].withheld, fleet.machines[1].withheld, fleet.machines[1].taken) =
+            (0.8, withheld, 1.0);
+        fleet.run(20);
+        assert_eq!(Vec::from_iter(fleet.moves.iter().map(|it| it.2)), heirs);
+    }
+}
+
+#[test]
 fn a_program_that_sleeps_or_would_fill_any_machine_stays() {
     let sleeper = Service { sleeps: Duration::from_millis(400), ..Service::new([0, 1, 2], 0.02) };
     let mut fleet = Fleet::of(3, 4.0, [sleeper]);
@@ -278,7 +432,7 @@ fn slowness_that_follows_a_service_everywhere_moves_it_ever_more_seldom() {
     assert!((5..=11).contains(&fleet.moves.len()), "{:?}", fleet.moves);
 }
 
-/// As control does, if the only machine with room is in maintenance.
+/// As control does, if the only machine with room has yet to hear of its maintenance.
 #[test]
 fn a_primary_that_is_sent_back_to_slow_machines_leaves_them_ever_more_seldom() {
     let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.4)]);

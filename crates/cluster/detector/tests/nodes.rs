@@ -30,6 +30,8 @@ struct Nodes {
     old: [bool; 3],
     /// The last word of the primary's clients.
     waiting: Option<Waiting>,
+    /// When that came, by the primary's clock, if it is not repeated.
+    last_word: Option<Moment>,
     primary: Health,
     /// Further services, with primaries like that one.
     others: Vec<ServiceId>,
@@ -57,6 +59,7 @@ impl Nodes {
             withheld: [0.0; 3],
             old: [false; 3],
             waiting: None,
+            last_word: None,
             primary: Health::new(ALIVE, true),
             others: Vec::new(),
             unseated: None,
@@ -98,13 +101,16 @@ impl Nodes {
             let activity = if unseated == self.unseated { health.activity } else { Activity::Usual };
             let peers = (0..3).filter(|other| *other != index && Some(*other) != unseated);
             detector.host(*service, Some(Health { activity, ..health }), peers.map(node));
-            detector.note_waiting(*service, self.waiting.clone().map(|it| (now, it)).as_ref());
+            let told = self.last_word.unwrap_or(now);
+            detector.note_waiting(*service, self.waiting.clone().map(|it| (told, it)).as_ref());
         }
         if self.pressed == Some(index) {
             detector.note_pressure(now);
         }
         if detector.wants_readings() && self.steps.is_multiple_of(IN_AN_INTERVAL) {
-            detector.note_reading(Reading { idle: 1.0, usually_idle: 1.0, withheld: self.withheld[index] });
+            let withheld = self.withheld[index];
+            let share = detector.wants_trial().then_some(1.0 - withheld);
+            detector.note_reading(Reading { idle: 1.0, usually_idle: 1.0, withheld, cores: 1, share });
         }
         let sent = match self.steps % IN_AN_INTERVAL {
             0 => Vec::from_iter(detector.tick(now, false).into_iter().map(|(to, it)| (to, Some(it)))),
@@ -274,6 +280,58 @@ fn a_machine_that_has_paused_gets_longer_for_minutes_and_one_that_has_failed_doe
         nodes.is_late_after(silence);
         nodes.suspicions_within(calm);
         assert_eq!(nodes.is_late_after(100), is_late, "{silence} {calm}");
+    }
+}
+
+#[test]
+fn a_machine_that_says_that_it_has_paused_gets_longer_and_so_do_all_if_two_say_so() {
+    for (paused, pause, calm, is_late) in [
+        (&[0][..], 30, 0, false),
+        (&[0], 30, 200_000, false),
+        (&[0], 30, 300_000, true),
+        (&[0], 1000, 0, true),
+        (&[1], 30, 0, true),
+        (&[1, 2], 30, 0, false),
+    ] {
+        let mut nodes = Nodes::new([1.0; 3]);
+        let wake = |nodes: &mut Nodes, late| {
+            for &index in paused {
+                let now = nodes.read(index, nodes.now);
+                nodes.detectors[index].note_own_pause(now, Duration::from_millis(late));
+            }
+        };
+        wake(&mut nodes, pause);
+        nodes.suspicions_within(calm);
+        wake(&mut nodes, 0);
+        nodes.primary.activity = Activity::Brisk;
+        nodes.suspicions_within(6000);
+        assert_eq!(nodes.is_late_after(100), is_late, "{paused:?} {pause} {calm}");
+    }
+}
+
+#[test]
+fn a_machine_that_has_paused_for_150_ms_is_not_suspected_after_250_and_is_after_400() {
+    let mut nodes = Nodes::new([1.0; 3]);
+    let now = nodes.read(0, nodes.now);
+    nodes.detectors[0].note_own_pause(now, Duration::from_millis(150));
+    nodes.suspicions_within(60_000);
+    nodes.delays[0] = [None; 3];
+    assert_eq!(nodes.suspicions_within(280), []);
+    assert_eq!(nodes.suspicions_within(120).len(), 2);
+}
+
+/// Its process hardly runs, so it neither tells of its clients nor hands over. On a sound machine that is long work.
+#[test]
+fn a_busy_primary_that_stops_telling_of_its_clients_is_given_up_only_on_a_slow_machine() {
+    for (withheld, has_many_clients, observers) in [(0.9, true, 2), (0.0, true, 0), (0.9, false, 0)] {
+        let mut nodes = Nodes { withheld: [withheld, 0.0, 0.0], ..Nodes::new([1.0; 3]) };
+        let (heirs, next_within) =
+            (vec![node(1), node(2)], has_many_clients.then_some(Duration::from_millis(50)));
+        nodes.waiting =
+            Some(Waiting { used: 0.5, used_by_all: Some(0.5), heirs, next_within, ..Waiting::default() });
+        assert_eq!(nodes.suspicions_within(1000), []);
+        nodes.last_word = Some(nodes.read(0, nodes.now));
+        assert_eq!(nodes.suspicions_within(if observers == 0 { 20_000 } else { 600 }).len(), observers);
     }
 }
 

@@ -59,7 +59,7 @@ fn bytes_moved(counters: &str) -> u64 {
     counts.filter_map(|count| count.parse::<u64>().ok()).sum()
 }
 
-fn pid_of(pidfd: BorrowedFd) -> Option<Pid> {
+pub(crate) fn pid_of(pidfd: BorrowedFd) -> Option<Pid> {
     let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", pidfd.as_raw_fd())).unwrap_or_default();
     info.lines().find_map(|line| parse_pid(line.strip_prefix("Pid:")?.trim()))
 }

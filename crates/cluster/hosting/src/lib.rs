@@ -9,6 +9,7 @@ pub mod channel;
 mod config;
 pub mod damage;
 pub mod family;
+pub mod favour;
 pub mod folder;
 pub mod frames;
 mod logging;

@@ -41,7 +41,9 @@ impl World {
         let used = if daemon.has_primary { NEEDED_BY_A_PRIMARY.min(1.0 - withheld) } else { 0.0 };
         if daemon.detector.wants_readings() {
             let idle = if daemon.is_starved { 0.0 } else { 1.0 - used };
-            daemon.detector.note_reading(Reading { idle, usually_idle: idle, withheld });
+            let threads = if daemon.is_starved { 100.0 } else { 1.0 + used };
+            let share = daemon.detector.wants_trial().then_some((1.0 - withheld) / threads);
+            daemon.detector.note_reading(Reading { idle, usually_idle: idle, withheld, cores: 1, share });
         }
         let worked_off = span.mul_f32((1.0 - withheld) / NEEDED_BY_A_PRIMARY);
         daemon.backlog = (daemon.backlog + span).saturating_sub(worked_off) * daemon.has_primary.into();

@@ -3,11 +3,12 @@
 use std::io::{Read, Write};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use control::health::State;
 use hosting::family;
+use hosting::topology::list_of;
 use lab::dev::{Layout, Machine};
 use lab::load::Plan;
 use rustix::process::{Signal, kill_process};
@@ -53,6 +54,15 @@ fn a_primary_whose_large_packets_are_lost_is_replaced() {
 
 #[test]
 fn a_primary_that_shares_its_only_core_with_twenty_busy_loops_is_replaced() {
+    is_left_beside_busy_loops(0);
+}
+
+#[test]
+fn a_primary_beside_twenty_busy_loops_is_replaced_though_no_other_core_is_ever_idle() {
+    is_left_beside_busy_loops(1);
+}
+
+fn is_left_beside_busy_loops(on_each_other_core: usize) {
     is_left_in_time(1000, |cluster, node| {
         let (core, mut crowded, mut rest) = (sched_getcpu(), CpuSet::new(), sched_getaffinity(None).unwrap());
         crowded.set(core);
@@ -64,7 +74,8 @@ fn a_primary_that_shares_its_only_core_with_twenty_busy_loops_is_replaced() {
                 let _ = sched_setaffinity(Some(thread), if each == machine(node) { &crowded } else { &rest });
             }
         }
-        [(); 20].map(|()| BusyLoop::on(core))
+        let others = list_of(&rest).repeat(on_each_other_core);
+        Vec::from_iter(others.into_iter().chain([core; 20]).map(BusyLoop::on))
     });
 }
 
@@ -74,10 +85,38 @@ fn a_busy_primary_hands_over_from_a_machine_that_often_stands_still_and_events_s
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.run_redis("kv", "");
     let slow = cluster.await_state("kv", State::Protected).primary.unwrap();
+    let status = while_clients_wait(&cluster, &[slow], || {
+        await_value(|| cluster.status("kv"), |it| it.primary.is_some_and(|node| node != slow))
+    });
+    let cause = format!("{slow} was short of cores");
+    assert_eq!(status.left.map(|it| it.to_string()), Some(cause.clone()));
+    await_value(|| cluster.ok("events"), |events| events.contains(&cause));
+    await_value(|| cluster.fleet().nodes[&slow].is_slow, |is_slow| *is_slow);
+}
+
+#[test]
+fn no_primary_flees_to_a_node_in_maintenance_until_that_has_ended() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    let before = cluster.await_state("kv", State::Protected);
+    let (away, slow) = (before.backups[0], [before.backups[1], before.primary.unwrap()]);
+    cluster.ok(&format!("maintain {away}"));
+    let log = |node| fs::read_to_string(cluster.lab.log(machine(node))).unwrap();
+    await_value(|| log(away).contains("takes no primary from a slow machine"), |has_heard| *has_heard);
+    while_clients_wait(&cluster, &slow, || {
+        thread::sleep(Duration::from_secs(3));
+        assert!(slow.iter().all(|node| !log(*node).contains(&format!("handing over to {away}"))));
+        cluster.ok(&format!("maintain {away} --done"));
+        await_value(|| cluster.status("kv").primary, |primary| *primary == Some(away));
+    });
+}
+
+/// For Redis as `kv`, of whose nodes these stand still half of the time.
+fn while_clients_wait<T>(cluster: &TestCluster, slow: &[NodeId], watch: impl FnOnce() -> T) -> T {
     let (clients, has_moved) = ([(); 32].map(|()| cluster.connect("kv", 6379)), &AtomicBool::new(false));
-    cluster.ok(&format!("dev fault slow {slow} --share 50"));
+    slow.iter().for_each(|node| _ = cluster.ok(&format!("dev fault slow {node} --share 50")));
     let began = Instant::now();
-    let status = thread::scope(|scope| {
+    thread::scope(|scope| {
         for mut client in clients {
             scope.spawn(move || {
                 while !has_moved.load(Ordering::Relaxed) && began.elapsed() < PATIENCE {
@@ -88,14 +127,10 @@ fn a_busy_primary_hands_over_from_a_machine_that_often_stands_still_and_events_s
                 }
             });
         }
-        let status = await_value(|| cluster.status("kv"), |it| it.primary.is_some_and(|node| node != slow));
+        let outcome = watch();
         has_moved.store(true, Ordering::Relaxed);
-        status
-    });
-    let cause = format!("{slow} was short of cores");
-    assert_eq!(status.left.map(|it| it.to_string()), Some(cause.clone()));
-    await_value(|| cluster.ok("events"), |events| events.contains(&cause));
-    await_value(|| cluster.fleet().nodes[&slow].is_slow, |is_slow| *is_slow);
+        outcome
+    })
 }
 
 struct BusyLoop(Child);

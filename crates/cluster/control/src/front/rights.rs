@@ -13,6 +13,8 @@ const LEASE_LOT: i64 = 0xff;
 pub struct Rights {
     /// Prefixes.
     readable: Vec<String>,
+    /// Keys that others write about it.
+    told: Vec<String>,
     /// Keys, each with the size of its largest value.
     own: Vec<(String, usize)>,
     first_lease: i64,
@@ -34,16 +36,17 @@ impl Rights {
             readable.extend(for_all.map(String::from));
             own.extend(keys::said_by(machine).map(|key| (key, LARGEST_REPORTS)));
         }
+        let told = Vec::from_iter(holder.node().into_iter().flat_map(keys::leave_of));
         let hash = blake3::hash(holder.dns_name().as_bytes());
         let hash = i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        Self { readable, own, first_lease: hash & i64::MAX & !LEASE_LOT }
+        Self { readable, told, own, first_lease: hash & i64::MAX & !LEASE_LOT }
     }
 
     /// One key if `end` is empty, and otherwise nothing but a whole folder.
     pub fn may_read(&self, key: &[u8], end: &[u8]) -> bool {
         let is_readable = self.readable.iter().any(|prefix| key.starts_with(prefix.as_bytes()));
         if end.is_empty() {
-            return is_readable || self.owns(key);
+            return is_readable || self.owns(key) || self.told.iter().any(|told| told.as_bytes() == key);
         }
         // `0` is the byte after `/`.
         is_readable && key.strip_suffix(b"/").is_some_and(|folder| end.strip_suffix(b"0") == Some(folder))

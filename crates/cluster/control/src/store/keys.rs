@@ -1,7 +1,7 @@
 //! Where things are in etcd.
 //!
-//! Control daemons watch all of `fleet/`. A gateway watches all records, and a node only the gateways, the roster and
-//! its own assignments. Both watch the roll call. What they may read and write is in `front/rights.rs`.
+//! Control daemons watch all of `fleet/`. A gateway watches all records, and a node only the gateways, the roster, and
+//! its own assignments, drain and maintenance. Both watch the roll call. What they may read and write is in `front/rights.rs`.
 
 use std::fmt::Display;
 
@@ -107,4 +107,9 @@ pub fn assignment(node: NodeId, service: ServiceId) -> String {
 
 pub fn spec(digest: &SpecDigest) -> String {
     format!("{SPECS}{}", digest.0)
+}
+
+/// While either of these exists, the node is to lead nothing.
+pub fn leave_of(node: NodeId) -> [String; 2] {
+    [DRAINS.key(node), MAINTENANCE.key(node)]
 }

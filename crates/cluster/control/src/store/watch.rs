@@ -18,9 +18,18 @@ pub struct Watch {
 
 impl Session {
     pub async fn watch(&self, prefix: &str) -> Result<Watch> {
-        let mut listing = self.kv().get(prefix, Some(GetOptions::new().with_prefix())).await?;
+        self.watch_with(prefix, GetOptions::new().with_prefix(), WatchOptions::new().with_prefix()).await
+    }
+
+    /// The same for one key.
+    pub async fn watch_key(&self, key: &str) -> Result<Watch> {
+        self.watch_with(key, GetOptions::new(), WatchOptions::new()).await
+    }
+
+    async fn watch_with(&self, prefix: &str, first: GetOptions, later: WatchOptions) -> Result<Watch> {
+        let mut listing = self.kv().get(prefix, Some(first)).await?;
         let listed_at = listing.header().context("etcd sent no revision")?.revision();
-        let options = WatchOptions::new().with_prefix().with_start_revision(listed_at + 1);
+        let options = later.with_start_revision(listed_at + 1);
         let mut watches = self.client.watch_client().max_decoding_message_size(usize::MAX);
         let stream = watches.watch(prefix, Some(options)).await?;
         let at_first = listing.take_kvs().into_iter().map(|entry| Change { entry, deleted: false }).collect();

@@ -40,7 +40,8 @@ impl Slowdown {
     }
 
     pub fn of(room: Room) -> Self {
-        Self::by(if room.usually_spare >= LEAST_ROOM { room.withheld } else { 1.0 })
+        let if_full = room.share.map_or(1.0, |share| 1.0 - share);
+        Self::by(if room.usually_spare >= LEAST_ROOM { room.withheld[1] } else { if_full })
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! A primary whose clients wait says so in its node's heartbeats. Its machine and its backups' then measure their
 //! [`room`]. If the clients fall further behind and a backup's machine [would do better](choice), the node asks that one.
+//! Where none has idle time, a [`trial`] on each shows what a thread would get there.
 //! That machine sets the cores aside, so that it takes no more than it has from all who ask, and welcomes the primary,
 //! which hands over. Only one that fails to is deposed.
 
 mod choice;
 mod room;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,15 +17,17 @@ use model::{NodeId, ServiceId};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
-use self::choice::Case;
 pub use self::choice::Waiting;
+use self::choice::{Case, Need};
 use self::room::Gauge;
 pub use self::room::Reading;
 pub(crate) use self::room::Room;
+use self::trial::{Calls, Trial};
 use crate::Peer;
 use crate::settings::moves::{
-    FIRST_REST, FRESH_FOR, GIVEN_UP_AFTER, HANDOVER, LEAST_ROOM, LINGER, LONG, MOST_AT_ONCE, MOST_DOUBLINGS,
-    SETTLING, SHUT_OUT, SLOW_FOR, STAYED, URGENT, USUAL_OVER,
+    CHRONIC, CROWDING_COUNTS_FOR, FIRST_REST, FRESH_FOR, GIVEN_UP_AFTER, HANDOVER, HOPELESS, LEAST_ROOM,
+    LINGER, LONG, MOST_AT_ONCE, MOST_DOUBLINGS, NOTICEABLE, SETTLING, SHUT_OUT, SLOW_FOR, STAYED,
+    TRIAL_HOLDS_FOR, URGENT, USUAL_OVER,
 };
 
 /// What a node says of one of its replicas, beyond its health.
@@ -33,10 +37,12 @@ pub(crate) enum Note {
     Waits,
     /// And for long, though it has little to send.
     WaitsForNetwork,
+    /// And it calls for a trial.
+    Starves,
     Leaves {
         is_for_receiver: bool,
-        /// The cores that must be spare, and those to set aside.
-        needs: f32,
+        needs: Need,
+        /// The cores to set aside.
         uses: f32,
         /// How often it has moved in quick succession, with this time.
         flights: u8,
@@ -54,15 +60,24 @@ struct Led {
     rests_until: Moment,
     /// The latest word, and when it came.
     waiting: Option<(Moment, Waiting)>,
+    /// Any earlier one is from before its promotion, or from before another's.
+    words_from: Moment,
+    /// When it last named each backup as fit. One that hardly runs takes its own delays for theirs.
+    heirs: BTreeMap<NodeId, Moment>,
     is_falling_behind: bool,
+    /// The cores that it has used while its clients did not wait, and the time of the last such word.
+    usually_used: (f32, Moment),
+    behind_since: Option<Moment>,
     starved_since: Option<Moment>,
+    crowded_until: Moment,
+    is_worth_trials: bool,
     departure: Option<Departure>,
 }
 
 #[derive(Clone, Copy)]
 struct Departure {
     heir: NodeId,
-    needs: f32,
+    needs: Need,
     uses: f32,
     flights: u8,
     /// When the heir was asked, or had answered.
@@ -94,8 +109,14 @@ pub(crate) struct Moves {
     arrivals: Vec<Arrival>,
     gauge: Gauge,
     gauges_until: Moment,
+    trial: Trial,
+    calls: Calls,
+    /// Whether this node is to lead nothing.
+    pub welcomes_none: bool,
     rooms: BTreeMap<NodeId, (Moment, Room)>,
     last_departure: Moment,
+    /// When clients of a primary here have last waited long, if that is recent.
+    behind_at: Option<Moment>,
     /// Since a primary has left it: when it was last seen to be slow or full.
     slow_at: Option<Moment>,
     /// For the caller to take: each primary that should hand over now, and to whom.
@@ -117,7 +138,10 @@ impl Moves {
         if is_primary && !self.led.contains_key(&service) {
             self.followed.remove(&service);
             let Unrest { flights, rests_until } = self.unrest.remove(&service).unwrap_or_default();
-            self.led.insert(service, Led { since: self.now, flights, rests_until, ..Led::default() });
+            self.led.insert(
+                service,
+                Led { since: self.now, words_from: self.now, flights, rests_until, ..Led::default() },
+            );
         } else if !is_primary {
             self.note_successor(service);
             if let Some(Led { flights, rests_until, .. }) = self.led.remove(&service) {
@@ -128,7 +152,11 @@ impl Moves {
 
     /// Another replica leads, or is about to. On a starved machine, its node's word of that comes first.
     pub fn note_successor(&mut self, service: ServiceId) {
-        if let Some(led) = self.led.get_mut(&service).filter(|it| it.has_welcome().is_some()) {
+        let Some(led) = self.led.get_mut(&service) else { return };
+        if led.has_welcome().is_some() || led.waiting.as_ref().is_some_and(|(_, it)| it.is_silent) {
+            (led.words_from, led.waiting) = (self.now, None);
+        }
+        if led.has_welcome().is_some() {
             self.unrest.extend(led.departure.map(|it| (service, Unrest::after(it.flights, self.now))));
             (led.departure, led.rests_until) = (None, self.now + GIVEN_UP_AFTER);
             (self.last_departure, self.slow_at) = (self.now, Some(self.now));
@@ -142,20 +170,37 @@ impl Moves {
     /// The same word may be given again.
     pub fn note_waiting(&mut self, service: ServiceId, word: Option<&(Moment, Waiting)>) {
         let Some(led) = self.led.get_mut(&service) else { return };
-        let word = word.filter(|(at, _)| *at >= led.since && self.now < *at + LINGER);
-        if led.waiting.as_ref().map(|it| it.0) != word.map(|it| it.0) {
+        let word = word.filter(|(at, _)| *at >= led.words_from);
+        if let Some((at, waiting)) = word {
+            led.heirs.retain(|_, named| *at < *named + LINGER);
+            led.heirs.extend(waiting.heirs.iter().map(|heir| (*heir, *at)));
+        }
+        if let Some((at, calm)) = word.filter(|(at, it)| *at > led.usually_used.1 && it.wait < NOTICEABLE) {
+            let (used, since) = led.usually_used;
+            led.usually_used =
+                (used + (calm.used - used) * (*at - since).div_duration_f32(USUAL_OVER).min(1.0), *at);
+        }
+        let word = word.and_then(|(at, waiting)| {
+            let waiting = waiting.after(self.now - *at)?;
+            Some((if waiting.is_silent { self.now } else { *at }, waiting))
+        });
+        if led.waiting.as_ref().map(|it| it.0) != word.as_ref().map(|it| it.0) {
             let wait = |word: Option<&(Moment, Waiting)>| word.map_or(Duration::ZERO, |(_, it)| it.wait);
-            led.is_falling_behind = wait(word) >= wait(led.waiting.as_ref()).max(LONG);
-            let starved = word.filter(|(_, it)| it.starved >= SHUT_OUT.0 && it.used < SHUT_OUT.2);
+            let before = wait(led.waiting.as_ref().filter(|(_, it)| !it.is_silent));
+            led.is_falling_behind = wait(word.as_ref()) >= before.max(LONG);
+            let starved = word.as_ref().filter(|(_, it)| it.starved >= SHUT_OUT.0 && it.used < SHUT_OUT.2);
             led.starved_since = starved.map(|(at, _)| led.starved_since.unwrap_or(*at));
-            led.waiting = word.cloned();
+            let behind = word.as_ref().filter(|(_, it)| it.wait >= LONG);
+            led.behind_since = behind.map(|(at, _)| led.behind_since.unwrap_or(*at));
+            led.waiting = word;
         }
     }
 
     /// For a process that has had no core for so long, and so can't tell of its clients.
     pub fn note_starved(&mut self, service: ServiceId, wait: Duration, heirs: Vec<NodeId>) {
-        let waiting = Waiting { wait, starved: 1.0, used_by_all: Some(0.0), heirs, ..Waiting::default() };
+        let waiting = Waiting { wait, starved: 1.0, used_by_all: Some(0.0), ..Waiting::default() };
         self.led.entry(service).and_modify(|led| {
+            led.heirs = heirs.into_iter().map(|heir| (heir, self.now)).collect();
             (led.waiting, led.is_falling_behind) = (Some((self.now, waiting)), true);
             led.starved_since = Some(led.since);
         });
@@ -165,8 +210,13 @@ impl Moves {
         self.now < self.gauges_until
     }
 
+    pub fn wants_trial(&self) -> bool {
+        self.trial.is_under_way()
+    }
+
     pub fn note_reading(&mut self, reading: Reading) {
-        self.gauge.note(reading);
+        self.gauge.note(self.now, reading);
+        reading.share.into_iter().for_each(|share| self.trial.note(self.now, share));
     }
 
     pub fn is_slow(&self) -> bool {
@@ -182,9 +232,16 @@ impl Moves {
     pub fn room(&self) -> Option<Room> {
         // What is set aside shrinks as the usual idle time comes to show it.
         let set_aside = |it: &Arrival| it.uses * (-(self.now - it.at).div_duration_f32(USUAL_OVER)).exp();
-        let (room, taken) = (self.gauge.at_worst()?, self.arrivals.iter().map(set_aside).sum::<f32>());
+        let room = self.gauge.at_worst().filter(|_| !self.welcomes_none)?;
+        let taken = self.arrivals.iter().map(set_aside).sum::<f32>();
         let arrivals = u8::try_from(self.arrivals.len()).unwrap_or(u8::MAX);
-        Some(Room { spare: room.spare - taken, usually_spare: room.usually_spare - taken, arrivals, ..room })
+        // Each that the trial may have missed is a further thread among the cores' runnable ones.
+        let unseen = self.arrivals.iter().filter(|it| self.now < it.at + TRIAL_HOLDS_FOR + GIVEN_UP_AFTER);
+        let further = unseen.count() as f32 / self.gauge.cores();
+        let share = self.trial.share(self.now).map(|share| share / (1.0 + share * further));
+        let (spare, usually_spare) = (room.spare - taken, room.usually_spare - taken);
+        let keeps_up = self.behind_at.is_none() && arrivals == 0;
+        Some(Room { spare, usually_spare, share, arrivals, keeps_up, ..room })
     }
 
     pub fn hear_room(&mut self, node: NodeId, room: Option<Room>) {
@@ -204,6 +261,9 @@ impl Moves {
             return Some(Note::Leaves { is_for_receiver: heir == node, needs, uses, flights });
         }
         let (_, waiting) = led.waiting.as_ref()?;
+        if led.is_worth_trials && self.calls.is_calling(self.now) {
+            return Some(Note::Starves);
+        }
         let is_for_network = waiting.is_for_network && !waiting.is_bulky && waiting.wait >= LONG;
         Some(if is_for_network { Note::WaitsForNetwork } else { Note::Waits })
     }
@@ -222,23 +282,30 @@ impl Moves {
             let is_known = self.note_for((service, node)).is_some();
             if is_for_receiver && !is_known {
                 self.arrivals.retain(|it| it.from.0 != service);
-                if self.room().is_some_and(|it| it.usually_spare >= needs) {
+                if self.room().is_some_and(|room| needs.is_met_by(room)) {
                     self.arrivals.push(Arrival { from: (service, node), uses: uses.max(0.0), at: now });
                 }
             }
         } else if note != Note::Welcomes {
             self.followed.insert(service, now);
+            if note == Note::Starves && !self.welcomes_none {
+                self.trial.begin_if_due(now);
+            }
         }
     }
 
     /// Whether that primary should have handed over by now, and is for its backups to depose.
     pub fn is_overdue(&self, service: ServiceId) -> bool {
-        self.led.get(&service).and_then(Led::has_welcome).is_some_and(|since| self.now >= since + HANDOVER)
+        self.led.get(&service).is_some_and(|led| {
+            let is_silent = led.waiting.as_ref().is_some_and(|(_, it)| it.is_silent);
+            let time = if is_silent { HANDOVER / 2 } else { HANDOVER };
+            led.has_welcome().is_some_and(|since| self.now >= since + time)
+        })
     }
 
     /// The primary here that is denied the greatest share of what it wants, of those whose clients wait long.
     pub fn most_starved(&self) -> Option<(ServiceId, f32)> {
-        let withheld = self.gauge.at_best()?.withheld;
+        let withheld = self.gauge.at_best()?.surely_withheld();
         let denied = self.led.iter().filter_map(|(service, led)| {
             let (_, waiting) = led.waiting.as_ref().filter(|(_, it)| it.wait >= LONG)?;
             Some((*service, waiting.starved.max(withheld)))
@@ -259,6 +326,10 @@ impl Moves {
         self.rooms.retain(|_, (heard, _)| now < *heard + FRESH_FOR);
         self.led.values_mut().for_each(|led| led.give_up_if_in_vain(now));
 
+        let is_behind = |led: &Led| led.waiting.as_ref().is_some_and(|(_, it)| it.wait >= URGENT);
+        self.behind_at = self.led.values().any(is_behind).then_some(now).or(self.behind_at);
+        self.behind_at.take_if(|at| now >= *at + CHRONIC);
+
         let is_ill = |it: Room| it.is_slower_than(Room::FULL) || it.spare < LEAST_ROOM;
         if self.is_slow() && self.gauge.at_best().is_some_and(is_ill) {
             self.slow_at = Some(now);
@@ -267,31 +338,61 @@ impl Moves {
         if self.is_slow() || !self.followed.is_empty() || self.led.values().any(|it| it.waiting.is_some()) {
             self.gauges_until = now + LINGER;
         } else if !self.wants_readings() {
-            self.gauge = Gauge::default();
+            self.gauge.pause();
+            self.trial = Trial::default();
         }
         if let Some((service, departure)) = self.next_departure() {
             // Until it has answered, its room is not known.
             self.rooms.remove(&departure.heir);
             self.led.entry(service).and_modify(|led| led.departure = Some(departure));
+            self.calls.note_departure();
+            // It may be enough for the others.
+            self.led.values_mut().for_each(|led| led.behind_since = None);
+        }
+        self.call_for_trials();
+    }
+
+    fn here(&self) -> Option<Room> {
+        Some(Room { share: self.trial.share(self.now), ..self.gauge.at_best()? })
+    }
+
+    fn call_for_trials(&mut self) {
+        let (now, here) = (self.now, self.here());
+        for led in self.led.values_mut() {
+            let is_stranded = led.departure.is_none() && now >= led.rests_until;
+            let case = here.and_then(|here| led.case(now, here)).filter(|it| it.waiting.wait >= LONG);
+            let (is_worth_trials, is_crowded) =
+                case.map_or_else(Default::default, |it| (it.is_worth_trials(), it.shows_crowding()));
+            led.is_worth_trials = is_stranded && is_worth_trials;
+            led.crowded_until = if is_crowded { now + CROWDING_COUNTS_FOR } else { led.crowded_until };
+        }
+        if self.led.values().any(|led| led.is_worth_trials) {
+            self.calls.call_if_due(now);
+            if self.calls.is_calling(now) {
+                self.trial.begin_if_due(now);
+            }
         }
     }
 
     /// Each that goes leaves more for the rest, so they wait to see that, for as long as their clients can.
     fn next_departure(&self) -> Option<(ServiceId, Departure)> {
-        let (now, here) = (self.now, self.gauge.at_best()?);
+        let (now, here) = (self.now, self.here()?);
         let under_way = self.led.values().filter(|it| it.departure.is_some()).count();
         let is_ready = |led: &Led| led.is_falling_behind && led.departure.is_none() && now >= led.rests_until;
         let departures = self.led.iter().filter(|(_, led)| is_ready(led)).filter_map(|(service, led)| {
             let (told, waiting) = led.waiting.as_ref()?;
             let has_turn = under_way == 0 && *told >= self.last_departure + FRESH_FOR;
-            (has_turn || waiting.wait >= URGENT && under_way < MOST_AT_ONCE).then_some(())?;
-            let has_settled = now >= led.since + SETTLING;
-            let is_shut_out = led.starved_since.is_some_and(|since| *told >= since + SHUT_OUT.1);
-            let rooms = waiting.heirs.iter().filter_map(|node| Some((*node, self.rooms.get(node)?.1)));
-            let (heir, needs) = Case { waiting, here, has_settled, is_shut_out }.best_of(rooms)?;
+            let is_urgent = waiting.wait >= URGENT || here.surely_withheld() >= HOPELESS;
+            (has_turn || is_urgent && under_way < MOST_AT_ONCE).then_some(())?;
+            let rooms = led.heirs.keys().filter_map(|node| Some((*node, self.rooms.get(node)?.1)));
+            let (heir, needs) = led.case(now, here)?.best_of(rooms.clone())?;
+            // The first trial to end need not be the best.
+            let awaits_trials = self.calls.is_calling(now) && rooms.clone().any(|(_, it)| it.share.is_none());
+            (matches!(needs, Need::Spare(_)) || !awaits_trials).then_some(())?;
             let has_stayed = now >= led.rests_until + STAYED;
             let flights = if has_stayed { 1 } else { led.flights.saturating_add(1) };
-            let uses = waiting.used.max(waiting.used_by_all.unwrap_or(0.0));
+            // What it gets on a slow machine is less than it will take.
+            let uses = waiting.used.max(waiting.used_by_all.unwrap_or(0.0)).max(led.usually_used.0);
             let departure = Departure { heir, needs, uses, flights, since: now, is_welcome: false };
             Some((waiting.wait, (*service, departure)))
         });
@@ -300,6 +401,20 @@ impl Moves {
 }
 
 impl Led {
+    fn case(&self, now: Moment, here: Room) -> Option<Case<'_>> {
+        let (told, waiting) = self.waiting.as_ref()?;
+        let is_shut_out = self.starved_since.is_some_and(|since| *told >= since + SHUT_OUT.1);
+        let behind_for = self.behind_since.map_or(Duration::ZERO, |since| *told - since);
+        Some(Case {
+            waiting,
+            here,
+            has_settled: now >= self.since + SETTLING,
+            is_shut_out,
+            has_shown_crowding: now < self.crowded_until,
+            behind_for,
+        })
+    }
+
     /// Since when.
     fn has_welcome(&self) -> Option<Moment> {
         self.departure.filter(|it| it.is_welcome).map(|it| it.since)

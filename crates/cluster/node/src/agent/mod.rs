@@ -6,6 +6,7 @@
 mod api;
 mod assignments;
 mod gateways;
+mod leave;
 mod record;
 mod reports;
 mod roster;
@@ -107,6 +108,7 @@ pub async fn run(config: Config) -> Result<()> {
             outcome = record.follow_slowness() => outcome,
             outcome = record.follow_expiry() => outcome,
             outcome = record.follow_stop() => outcome,
+            outcome = leave::follow(agent, &session) => outcome,
             outcome = assignments::follow(agent, &session) => outcome,
         }
     });

@@ -29,6 +29,7 @@ use wire::traffic::Inbound;
 use wire::{NodeId, Role, tunnel};
 
 use super::Daemon;
+use super::favoured::Favoured;
 use super::hosted::{Hosted, Status};
 use super::readings::Readings;
 use crate::ReplicaRole;
@@ -126,7 +127,8 @@ pub(super) fn come_first() {
 
 fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
     come_first();
-    for finding in findings {
+    let mut favoured = Favoured::default();
+    while let Some(finding) = favoured.next_of(&findings) {
         match finding {
             Finding::Verdict((service, node), verdict, cause, grace) => {
                 let Ok(hosted) = daemon.hosted(service) else { continue };
@@ -141,11 +143,13 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
             }
             Finding::Handover((service, heir)) => {
                 let Ok(hosted) = daemon.hosted(service) else { continue };
+                hosted.line().into_iter().for_each(|line| favoured.add(line));
                 hosted.tell(&Order::HandOver(heir));
-                let waiting = hosted.status().waiting.clone().map(|(_, it)| it).unwrap_or_default();
+                let (told, waiting) = hosted.status().waiting.clone().unwrap_or((uptime(), <_>::default()));
                 tracing::warn!(
                     service = %hosted.original.name,
-                    "handing over to {heir}, which has room: clients wait {:.0?}, and it gets {:.2} cores here",
+                    "handing over to {heir}, which would do better: {:.0?} ago, clients waited {:.0?} and it got {:.2} cores",
+                    uptime() - told,
                     waiting.wait,
                     waiting.used
                 );
@@ -192,6 +196,7 @@ impl HeartbeatLoop {
             }
         }
         let woken = Instant::now();
+        self.detector.note_own_pause(uptime(), woken - due);
         self.listen();
         self.pass_moves();
         act(self);
@@ -227,6 +232,9 @@ impl HeartbeatLoop {
         let Some(all_hosted) = self.daemon.replicas.try_lock() else { return };
         self.detector.host_only(|service| all_hosted.contains_key(&service));
         let now = uptime();
+        self.detector.set_time(now);
+        let reasons = [&self.daemon.is_on_leave, &self.daemon.has_resigned];
+        self.detector.set_to_lead_nothing(reasons.iter().any(|it| it.load(Ordering::Relaxed)));
         if self.daemon.rebuilds.are_under_way() {
             self.detector.note_pressure(now);
         }
@@ -262,7 +270,7 @@ impl HeartbeatLoop {
             self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, &message));
         }
         self.socket.flush();
-        self.readings.want(self.detector.wants_readings());
+        self.readings.want(self.detector.wants_readings(), self.detector.wants_trial());
     }
 
     fn listen(&mut self) {

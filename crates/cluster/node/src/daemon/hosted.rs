@@ -46,7 +46,7 @@ pub(super) struct Status {
     pub report: Report,
     pub counters: Counters,
     pub activity: Activity,
-    /// What a primary has last said of clients that wait, and when.
+    /// What a primary has last said of its clients' waits, and when.
     pub waiting: Option<(Moment, Waiting)>,
     /// The cores that all of its processes use meanwhile.
     pub used_by_all: Option<f32>,

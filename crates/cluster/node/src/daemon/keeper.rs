@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use detector::settings::moves::NOTICEABLE;
 use detector::settings::pulses::GRACE;
 use detector::{Activity, Duty};
 use hosting::board::Board;
@@ -220,7 +221,7 @@ impl Keeper {
     }
 
     fn note_waiting(&self, do_wait: bool, line: &Line, cpu_rate: &mut CpuRate) {
-        let is_news = self.hosted.status().waiting.is_none();
+        let is_news = self.hosted.status().waiting.as_ref().is_none_or(|(_, it)| it.wait < NOTICEABLE);
         if is_news {
             self.daemon.early_tick.beat_now();
         }

@@ -6,6 +6,7 @@ mod blobs;
 mod changing;
 mod cpu_leave;
 mod cpu_rate;
+mod favoured;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
@@ -26,6 +27,7 @@ mod served;
 mod standing;
 mod system_files;
 mod tickets;
+mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -74,6 +76,9 @@ struct Daemon {
     _claim: File,
     usual: Arc<idle_cores::Usual>,
     is_slow: AtomicBool,
+    /// While either is so, no primary comes here from a slow machine.
+    is_on_leave: AtomicBool,
+    has_resigned: AtomicBool,
     markers: Markers,
     jailer: Jailer,
     blobs: blobs::Blobs,
@@ -140,6 +145,8 @@ impl Node {
             _claim: claim,
             usual,
             is_slow: AtomicBool::new(false),
+            is_on_leave: AtomicBool::new(false),
+            has_resigned: AtomicBool::new(false),
             markers: Markers::open(config.markers.as_deref(), name)?,
             jailer,
             blobs: blobs::Blobs::new(pool, uplink),
@@ -272,8 +279,17 @@ impl Node {
         }
     }
 
+    /// Whether it is drained, or in maintenance.
+    pub fn set_on_leave(&self, is_so: bool) {
+        if self.0.is_on_leave.swap(is_so, Ordering::Relaxed) != is_so {
+            let takes = if is_so { "no primary from a slow machine" } else { "primaries again" };
+            tracing::info!("this node takes {takes}");
+        }
+    }
+
     /// Asks every primary here to hand over, and to do so again if it is elected again.
     pub fn resign(&self) {
+        self.0.has_resigned.store(true, Ordering::Relaxed);
         self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Resign));
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The host's counters tell the idle time. They miss much of the time that is withheld: by a hypervisor that doesn't
 //! say so, by a freezer, or by work of a higher priority. So a real-time thread takes short sleeps, on each core in
-//! turn, and adds up how late it wakes.
+//! turn, and adds up how late it wakes. A hypervisor may favour a core that has just woken, so its own word counts too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,39 +19,48 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::heartbeat::come_first;
 use super::idle_cores::{Ticks, Usual};
+use super::trial::Trial;
 
 const NAP: Duration = Duration::from_millis(2);
 /// Waking an idle core of a virtual machine can take this long.
 const ON_TIME: Duration = Duration::from_micros(500);
 
+#[derive(Default)]
+struct Wanted {
+    readings: AtomicBool,
+    trial: AtomicBool,
+}
+
 pub(super) struct Readings {
-    are_wanted: Arc<AtomicBool>,
+    wanted: Arc<Wanted>,
     reader: thread::Thread,
     taken: Receiver<Reading>,
 }
 
 impl Readings {
     pub fn start(usual: Arc<Usual>, shared: SharedTimes) -> io::Result<Self> {
-        let (are_wanted, (give, taken)) = (Arc::<AtomicBool>::default(), mpsc::sync_channel(READINGS.end));
-        let told = are_wanted.clone();
+        let (wanted, (give, taken)) = (Arc::<Wanted>::default(), mpsc::sync_channel(READINGS.end));
+        let (told, trial) = (wanted.clone(), Trial::new()?);
         let read = move || {
             come_first();
             loop {
                 thread::park();
-                read_while(&told, &usual, |reading| {
+                read_while(&told, &usual, &trial, |reading| {
                     shared.set_still_share(reading.withheld.into());
                     // If there is no room, the heartbeats' thread is held up, and will need only later ones.
                     let _ = give.try_send(reading);
                 });
+                trial.want(false);
                 shared.set_still_share(0.0);
             }
         };
         let reader = thread::Builder::new().name("readings".into()).spawn(read)?.thread().clone();
-        Ok(Self { are_wanted, reader, taken })
+        Ok(Self { wanted, reader, taken })
     }
 
-    pub fn want(&self, are_wanted: bool) {
-        if !self.are_wanted.swap(are_wanted, Ordering::Relaxed) && are_wanted {
+    pub fn want(&self, readings: bool, trial: bool) {
+        self.wanted.trial.store(trial, Ordering::Relaxed);
+        if !self.wanted.readings.swap(readings, Ordering::Relaxed) && readings {
             self.reader.unpark();
         }
     }
@@ -67,19 +76,23 @@ fn machines_cores() -> CpuSet {
     sched_getaffinity(Some(rustix::process::getpid())).unwrap_or_default()
 }
 
-fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
+fn read_while(wanted: &Wanted, usual: &Usual, trial: &Trial, give: impl Fn(Reading)) {
     let (mut began, mut before) = (Instant::now(), Ticks::table());
     let mut run_queue = RunQueue::of_this_thread();
     run_queue.take_waited();
-    for turn in (0usize..).take_while(|_| are_wanted.load(Ordering::Relaxed)) {
+    for turn in (0usize..).take_while(|_| wanted.readings.load(Ordering::Relaxed)) {
         let cores = machines_cores();
         let listed = list_of(&cores);
         if let Some(core) = turn.checked_rem(listed.len()).map(|it| listed[it]) {
             // If that core has just been taken away, any other will do.
             let _ = sched_setaffinity(None, &set_of(&[core]));
         }
-        let (mut woke, mut withheld) = (began, Duration::ZERO);
+        let (mut woke, mut withheld, mut tried_since) = (began, Duration::ZERO, None);
+        trial.take();
         while woke < began + READING {
+            let is_trying = wanted.trial.load(Ordering::Relaxed);
+            trial.want(is_trying);
+            tried_since = is_trying.then(|| tried_since.unwrap_or(woke));
             thread::sleep(NAP);
             let asleep = std::mem::replace(&mut woke, Instant::now());
             withheld += stop_within(woke - asleep);
@@ -88,7 +101,11 @@ fn read_while(are_wanted: &AtomicBool, usual: &Usual, give: impl Fn(Reading)) {
         let ticks = Ticks::between(&before, &table, &cores);
         let (idle, withheld) = (ticks.idle_time().div_duration_f32(span), withheld.div_duration_f32(span));
         let taken = run_queue.take_waited().div_duration_f32(span) + ticks.stolen_share();
-        give(usable(Reading { idle, usually_idle: usual.idle_cores(), withheld }, taken, listed.len()));
+        // A thread that has just woken is ahead of its share.
+        let tried = tried_since.map(|since| woke - since).filter(|tried| *tried >= READING / 2);
+        let share = tried.map(|tried| trial.take().div_duration_f32(tried).min(1.0));
+        let (usually_idle, withheld) = (usual.idle_cores(), withheld.max(ticks.stolen_share()));
+        give(usable(Reading { idle, usually_idle, withheld, cores: listed.len(), share }, taken));
         (began, before) = (woke, table);
     }
 }
@@ -100,8 +117,8 @@ fn stop_within(nap: Duration) -> Duration {
 
 /// `taken` is the share of the time that other threads or the host have had. In the rest of what was withheld the machine
 /// was frozen, which the host counts as idle time.
-fn usable(counted: Reading, taken: f32, cores: usize) -> Reading {
-    let frozen = (counted.withheld - taken).max(0.0) * cores as f32;
+fn usable(counted: Reading, taken: f32) -> Reading {
+    let frozen = (counted.withheld - taken).max(0.0) * counted.cores as f32;
     let [idle, usually_idle] = [counted.idle, counted.usually_idle].map(|it| (it - frozen).max(0.0));
     Reading { idle, usually_idle, ..counted }
 }
@@ -112,8 +129,8 @@ mod tests {
 
     #[test]
     fn a_full_machine_has_no_idle_cores_for_being_frozen_and_a_robbed_one_keeps_those_that_it_has() {
-        let counted = Reading { idle: 1.0, usually_idle: 1.25, withheld: 0.5 };
-        let readings = [0.0, 0.5].map(|taken| usable(counted, taken, 2));
+        let counted = Reading { idle: 1.0, usually_idle: 1.25, withheld: 0.5, cores: 2, share: None };
+        let readings = [0.0, 0.5].map(|taken| usable(counted, taken));
         assert_eq!(readings.map(|it| (it.idle, it.usually_idle)), [(0.0, 0.25), (1.0, 1.25)]);
     }
 }

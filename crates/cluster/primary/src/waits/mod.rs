@@ -22,6 +22,8 @@ use self::requests::{Ended, Request, Requests};
 use crate::{Order, Primary, Sandbox};
 
 const WINDOW: Duration = Duration::from_millis(50);
+/// Requests in a window.
+const MANY: u32 = 10;
 /// What is unread for longer is a stream that the program holds back, or has newer requests behind it.
 const LONGEST_FELT: Duration = Duration::from_secs(10);
 /// What the program has read and not answered for longer may be a long poll, for which nobody should be woken.
@@ -46,6 +48,8 @@ pub struct Felt {
     pub starved: f64,
     /// How many cores they have had, at least.
     pub used: f64,
+    /// With many requests, another window follows in this time, so that it shows if the primary has had no turn.
+    pub next_within: Option<Duration>,
 }
 
 impl Felt {
@@ -101,6 +105,7 @@ impl Waits {
 
     fn end_window(&mut self, now: Moment, contention: Contention, path: Path, counted: &mut model::Waits) {
         let span = (now - std::mem::replace(&mut self.window_began, now)).max(WINDOW);
+        let has_many = self.requests.seen_in_window() >= MANY;
         self.requests.end_window(now, WINDOW.div_duration_f64(span));
         self.conditions.note_window(contention, path);
         let starved = if contention.is_at_own_limit() { 0.0 } else { contention.lost_share() };
@@ -128,7 +133,8 @@ impl Waits {
 
         let is_felt = |it: &Request| now < it.delivered + LONGEST_FELT && !it.is_with_program();
         let is_watched = |it: &Request| is_felt(it) || now < it.delivered + LONGEST_WATCHED;
-        self.is_watching = self.requests.under_way.values().any(is_watched);
+        felt.next_within = has_many.then_some(WINDOW);
+        self.is_watching = has_many || self.requests.under_way.values().any(is_watched);
         if let Some(Waiting { oldest, .. }) = self.waiting(now, is_felt) {
             felt.longest = felt.longest.max(oldest.whole());
             if oldest.whole() > felt.wait {

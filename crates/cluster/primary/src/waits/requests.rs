@@ -145,6 +145,10 @@ impl Requests {
         Some(self.last)
     }
 
+    pub fn seen_in_window(&self) -> u32 {
+        self.seen_in_window
+    }
+
     fn draw(&mut self, below: u64) -> u64 {
         self.draws += 1;
         xxh3_64(&self.draws.to_le_bytes()) % below

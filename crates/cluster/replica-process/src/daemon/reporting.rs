@@ -1,6 +1,7 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
 
 use anyhow::Result;
 use budget::Standing;
@@ -26,6 +27,8 @@ pub(super) struct Reported {
     copying: Copying,
     board: Option<Board>,
     has_waiting_clients: bool,
+    /// The time in which the last post has said that another would follow.
+    promised: Option<Duration>,
     copied: CopyProgress,
     /// Follows the counter only at each ping, since a report is a write to etcd.
     differences: u64,
@@ -62,9 +65,21 @@ impl Daemon {
     }
 
     /// The daemon decides whether another machine would do better. None would for a service that is at its own limit.
-    pub fn report_waits(&mut self, felt: &Felt, replica: &Replica, standing: Standing) -> Result<()> {
-        let wait = felt.wait.saturating_sub(felt.causes[Cause::Disk]);
-        let waiting = (wait >= NOTICEABLE && felt.causes[Cause::OwnLimit].is_zero()).then(|| Waiting {
+    pub fn report_waits(
+        &mut self,
+        felt: &Felt,
+        replica: &Replica,
+        standing: Standing,
+        is_at_own_limit: bool,
+    ) -> Result<()> {
+        let reported = &mut self.reported;
+        // What came meanwhile may have yet to be read, and so to be timed.
+        let overdue = reported.promised.map_or(Duration::ZERO, |within| felt.span.saturating_sub(within));
+        let wait = felt.wait.saturating_sub(felt.causes[Cause::Disk]).max(overdue);
+        let may_move = !is_at_own_limit && felt.causes[Cause::OwnLimit].is_zero();
+        let do_wait = wait >= NOTICEABLE && may_move;
+        let next_within = felt.next_within.filter(|_| may_move);
+        let waiting = (do_wait || next_within.is_some()).then(|| Waiting {
             wait,
             used: felt.used as f32,
             used_by_all: None,
@@ -72,10 +87,13 @@ impl Daemon {
             is_for_network: 2 * (felt.causes[Cause::Link] + felt.causes[Cause::Backups]) >= wait,
             is_bulky: standing.is_heavy || replica.uncommitted_bytes() >= BULKY,
             heirs: replica.successors(),
+            next_within,
+            is_silent: false,
         });
-        if std::mem::replace(&mut self.reported.has_waiting_clients, waiting.is_some()) || waiting.is_some() {
-            self.reported.board.iter_mut().for_each(|board| board.post(waiting.as_ref()));
-            self.send(&Notice::Waiting(waiting.is_some()))?;
+        reported.promised = next_within;
+        reported.board.iter_mut().for_each(|board| board.post(waiting.as_ref()));
+        if std::mem::replace(&mut reported.has_waiting_clients, do_wait) || do_wait {
+            self.send(&Notice::Waiting(do_wait))?;
         }
         Ok(())
     }
