@@ -38,6 +38,9 @@ pub struct Report {
     /// The same of its files.
     #[serde(default)]
     pub disk: u64,
+    /// What a primary holds beside its image and could not drop, roughly, if that is much.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub duplicates: u64,
     /// While its record is not live: what its node has read and written for it, or for its successor.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub moved_mib: u64,
@@ -69,14 +72,18 @@ fn is_zero(figure: &u64) -> bool {
 
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { replica, memory, disk, moved_mib, millicores, held, absent, asked_in_vain } = self;
+        let Self { replica, memory, disk, duplicates, moved_mib, millicores, held, absent, asked_in_vain } =
+            self;
         cuts.list(asked_in_vain, MOST_ABSENT);
         cuts.list(absent, MOST_ABSENT);
         if let Some(Held { generation, revision, name: _, address: _, digest: _, is_pending: _ }) = held {
             [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));
         }
         replica.bound(cuts);
-        [memory, disk, moved_mib].into_iter().chain(millicores).for_each(|figure| cuts.figure(figure));
+        [memory, disk, duplicates, moved_mib]
+            .into_iter()
+            .chain(millicores)
+            .for_each(|figure| cuts.figure(figure));
     }
 }
 
@@ -372,6 +379,10 @@ impl<'a> Health<'a> {
 
     pub fn memory(&self) -> u64 {
         self.reports.iter().map(|(_, report)| report.memory).max().unwrap_or(0)
+    }
+
+    pub fn duplicates(&self) -> u64 {
+        self.reports.iter().map(|(_, report)| report.duplicates).max().unwrap_or(0)
     }
 
     /// What its primary uses. Until a new one has measured that, the word of the one before counts.

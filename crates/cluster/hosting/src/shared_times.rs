@@ -26,6 +26,7 @@ struct Times {
     still_percent: AtomicU64,
     giving_way_until: AtomicU64,
     room_per_mille: AtomicU64,
+    is_short_of_memory: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -116,6 +117,15 @@ impl SharedTimes {
 
     pub fn set_still_share(self, share: f64) {
         self.times.still_percent.store((share * 100.0) as u64, Ordering::Relaxed);
+    }
+
+    /// Primaries then drop the copies of pages that they seldom write.
+    pub fn is_short_of_memory(self) -> bool {
+        self.times.is_short_of_memory.load(Ordering::Relaxed) != 0
+    }
+
+    pub fn set_short_of_memory(self, is_short: bool) {
+        self.times.is_short_of_memory.store(is_short.into(), Ordering::Relaxed);
     }
 
     /// Until when some heavy replica is taken to keep to its half of the cores.

@@ -159,6 +159,8 @@ impl Bounded for Counters {
         let Self {
             memory_bytes,
             memory_limit,
+            duplicate_bytes,
+            needed_duplicate_bytes,
             connections,
             file_bytes,
             file_limit,
@@ -181,7 +183,14 @@ impl Bounded for Counters {
             age: _,
             cpu: _,
         } = self;
-        let sizes = [memory_bytes, connections, file_bytes, uncommitted_bytes];
+        let sizes = [
+            memory_bytes,
+            duplicate_bytes,
+            needed_duplicate_bytes,
+            connections,
+            file_bytes,
+            uncommitted_bytes,
+        ];
         let counts =
             [epochs, lag, failovers, handovers, copies, differences, packets_in, packets_out, rejected];
         sizes.into_iter().chain(counts).chain([follow_ups]).for_each(|figure| cuts.figure(figure));

@@ -288,6 +288,11 @@ pub struct Counters {
     pub memory_bytes: u64,
     #[serde(default)]
     pub memory_limit: u64,
+    /// On a primary: the pages that it holds beside its image, and the part of them that it could not drop.
+    #[serde(default)]
+    pub duplicate_bytes: u64,
+    #[serde(default)]
+    pub needed_duplicate_bytes: u64,
     /// On a primary: the TCP connections that the program has not closed.
     #[serde(default)]
     pub connections: u64,

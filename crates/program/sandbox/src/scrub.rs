@@ -49,6 +49,14 @@ impl Sandbox {
         Ok(differences + std::mem::take(&mut self.scrub.differences))
     }
 
+    /// Takes a step in dropping cold copies, which are compared as they go.
+    pub(crate) fn sweep(&mut self) -> Result<(), Error> {
+        let (differences, pause) = self.memory.sweep()?;
+        self.scrub.differences += differences;
+        self.next_sweep = self.clock.now() + pause;
+        Ok(())
+    }
+
     /// The kernel has just saved its changes.
     pub(crate) fn compare_records(&mut self, sample: Sample) -> Result<(), Error> {
         let Sample { keys, records, unloaded, is_last } = sample;

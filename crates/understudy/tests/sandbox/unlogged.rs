@@ -3,10 +3,12 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 
 use crate::counter::{ADDRESS, Counter};
+use crate::embedded::run_for;
 use crate::hangs::HangGuard;
 
 const SOURCE: &str = "sandbox/lonely_counter.c";
@@ -17,6 +19,8 @@ pub fn all() -> Vec<Trial> {
         a_page_that_the_scrub_has_repaired_is_tracked_again,
         a_missed_first_write_outlasts_the_adoption_of_its_granule,
         a_write_that_no_log_shows_yet_outlasts_its_window,
+        a_missed_write_to_a_private_copy_outlasts_a_sweep,
+        a_missed_write_to_a_live_page_outlasts_a_sweep,
     ]
 }
 
@@ -80,6 +84,41 @@ fn a_write_that_no_log_shows_yet_outlasts_its_window() {
         assert_eq!(counter.fail_over().ask(b"."), "!");
     });
     on_its_own_thread.join().unwrap();
+}
+
+fn a_missed_write_to_a_private_copy_outlasts_a_sweep() {
+    sweep_after_a_missed_write(1);
+}
+
+/// So many writes move the granule to live pages.
+fn a_missed_write_to_a_live_page_outlasts_a_sweep() {
+    sweep_after_a_missed_write(40);
+}
+
+fn sweep_after_a_missed_write(writes: usize) {
+    let on_its_own_thread = std::thread::spawn(move || {
+        let mut counter = Counter::start("sandbox/busy_neighbour.c", &["/counter"]);
+        (0..writes).for_each(|_| assert_eq!(counter.ask(b"w"), "-"));
+        // The pages cool, and the next cut has no reason to scan.
+        (0..20).for_each(|_| assert_eq!(counter.ask(b"."), "-"));
+        counter.let_fall_asleep();
+        scribble();
+        counter.sandbox.set_short_of_memory(true);
+        let mut guard = HangGuard::new();
+        while is_mapped(ADDRESS) {
+            guard.check().unwrap();
+            run_for(&mut counter.sandbox, Duration::from_millis(50)).unwrap();
+        }
+        assert_eq!(counter.commit().differences, 1);
+        assert_eq!(counter.ask(b"w"), "!");
+        assert_eq!(counter.fail_over().ask(b"."), "!");
+    });
+    on_its_own_thread.join().unwrap();
+}
+
+fn is_mapped(address: u64) -> bool {
+    let maps = host_processes().into_iter().flat_map(|process| fs::read_to_string(process.join("maps")));
+    maps.into_iter().any(|it| it.lines().any(|line| line.starts_with(&format!("{address:x}-"))))
 }
 
 fn host_processes() -> Vec<PathBuf> {

@@ -26,6 +26,7 @@ type ReplicaMetric = (&'static str, &'static str, fn(&model::Report, &Counters) 
 const OF_EACH_REPLICA: &[ReplicaMetric] = &[
     ("replica_primary", "Whether it is the primary.", |it, _| flag(it.role == ReplicaRole::Primary)),
     ("replica_memory_bytes", "The size of its image.", |_, it| Gauge(it.memory_bytes)),
+    ("replica_duplicate_bytes", "What a primary holds beside its image.", |_, it| Gauge(it.duplicate_bytes)),
     ("replica_memory_limit_bytes", "Its `--memory`.", |_, it| Gauge(it.memory_limit)),
     ("replica_file_bytes", "What the program has written to files.", |_, it| Gauge(it.file_bytes)),
     ("replica_file_limit_bytes", "The limit on that.", |_, it| Gauge(it.file_limit)),

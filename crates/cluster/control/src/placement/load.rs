@@ -9,7 +9,7 @@ use crate::fleet::{Fleet, Node, Service};
 use crate::health::Health;
 
 /// What a replica costs beyond its image: its process, its log, and epochs in flight.
-const OVERHEAD: u64 = 64 << 20;
+pub const REPLICA_OVERHEAD: u64 = 64 << 20;
 /// A sandbox is ended once it holds twice its limit and this much more.
 const BEYOND_LIMITS: u64 = 1 << 30;
 
@@ -24,6 +24,8 @@ const COOL_PERCENT: u64 = 60;
 #[derive(Clone, Copy)]
 pub struct Demand {
     pub memory: u64,
+    /// What the primary takes beyond that, for the copies of pages that it keeps writing or that its processes share.
+    pub primarys_memory: u64,
     pub disk: u64,
     /// What its primary uses, in thousandths of a core.
     pub millicores: u64,
@@ -35,7 +37,13 @@ impl Demand {
         let (memory, disk) = service.history.highest_limits.unwrap_or((u64::MAX, u64::MAX));
         let most = |limit: u64| limit.saturating_mul(2).saturating_add(BEYOND_LIMITS);
         let (memory, files) = (health.memory().min(most(memory)), health.disk().min(most(disk)));
-        Self { millicores: health.millicores(), ..Self::for_use(service.reserve, memory, files) }
+        let each = Self::for_use(service.reserve, memory, files);
+        let as_primary = memory + health.duplicates().min(most(memory)) + REPLICA_OVERHEAD;
+        Self {
+            millicores: health.millicores(),
+            primarys_memory: as_primary.saturating_sub(each.memory),
+            ..each
+        }
     }
 
     /// Memory is what it uses and a quarter more, or else its reservation. The disk holds its files, with as much
@@ -43,8 +51,9 @@ impl Demand {
     pub fn for_use(reserve: u64, memory: u64, files: u64) -> Self {
         Self {
             millicores: 0,
-            memory: reserve.min(2 * MOST_FIGURE).max(memory + memory / 4 + OVERHEAD),
-            disk: files + files / 4 + memory / 2 * 5 + OVERHEAD,
+            primarys_memory: 0,
+            memory: reserve.min(2 * MOST_FIGURE).max(memory + memory / 4 + REPLICA_OVERHEAD),
+            disk: files + files / 4 + memory / 2 * 5 + REPLICA_OVERHEAD,
         }
     }
 }

@@ -33,6 +33,7 @@ use crate::fleet::{CpuFeatures, FEWEST_COPIES, Fleet, Members, Node, Placement, 
 use crate::health::Health;
 pub use countdowns::TIME_TO_KILL;
 pub use headroom::Headroom;
+pub use load::REPLICA_OVERHEAD;
 use load::{Demand, Load};
 pub use maintenance::{check_maintenance, review_maintenance};
 pub use reconcile::{MOST_CHANGES, reconcile};
@@ -361,7 +362,8 @@ impl<'a> Planner<'a> {
             if let Some(load) = self.loads.get_mut(&member) {
                 load.count_member(&placement.members, primary == Some(member), sign);
                 load.count_cpu(demand.millicores, primary == Some(member), sign);
-                load.count_demand(demand, sign);
+                let own = if primary == Some(member) { demand.primarys_memory } else { 0 };
+                load.count_demand(Demand { memory: demand.memory + own, ..demand }, sign);
             }
         }
         for holder in &placement.leaving {

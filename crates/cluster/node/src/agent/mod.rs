@@ -129,7 +129,7 @@ pub async fn run(config: Config) -> Result<()> {
     tokio::select! {
         outcome = stop => outcome,
         Err(error) = roster.keep_saved(agent) => Err(error),
-        never = samples::keep(agent) => match never {},
+        never = samples::keep(agent, record.memory) => match never {},
         never = https::serve(listener, credentials, api::routes(agent.clone())) => match never {},
     }
 }

@@ -63,13 +63,25 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
 pub fn gather(node: &crate::Node) -> Reports {
     let counters: BTreeMap<_, _> = node.usage().replicas.into_iter().collect();
     let report = |(replica, asked_in_vain): (model::Report, _)| {
-        let (memory, disk) =
-            counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
+        let sizes = |it: &model::Counters| (it.memory_bytes, it.needed_duplicate_bytes, it.file_bytes);
+        let (memory, duplicates, disk) = counters.get(&replica.service).map(sizes).unwrap_or_default();
+        // Placement leaves room for so much anyway.
+        let duplicates = if duplicates > (memory / 8).max(32 << 20) { duplicates } else { 0 };
         let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
         let moved_mib = node.moved_mib(replica.service);
         (
             replica.service,
-            Report { replica, memory, disk, moved_mib, millicores: None, held, absent, asked_in_vain },
+            Report {
+                replica,
+                memory,
+                duplicates,
+                disk,
+                moved_mib,
+                millicores: None,
+                held,
+                absent,
+                asked_in_vain,
+            },
         )
     };
     node.reports_with_unheard().into_iter().map(report).collect()
@@ -84,6 +96,9 @@ fn drop_small_changes(reports: &mut Reports, published: &Reports) {
         if let Some(earlier) = published.get(service) {
             (report.memory, report.disk) =
                 (steady(earlier.memory, report.memory), steady(earlier.disk, report.disk));
+            if report.duplicates > 0 && earlier.duplicates.abs_diff(report.duplicates) < report.memory / 8 {
+                report.duplicates = earlier.duplicates;
+            }
         }
         let earlier = published.get(service).and_then(|it| it.millicores);
         let is_close = |now: u64| earlier.unwrap_or(0).abs_diff(now) < (earlier.unwrap_or(0) / 4).max(100);
@@ -191,6 +206,7 @@ mod tests {
             moved_mib: 0,
             replica,
             memory: 1 << 30,
+            duplicates: 0,
             disk: 1 << 30,
             millicores: Some(1000),
             held,

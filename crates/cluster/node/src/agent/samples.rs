@@ -36,10 +36,15 @@ impl Samples {
     }
 }
 
-pub async fn keep(agent: &Agent) -> Infallible {
+/// At each sample the node also compares its replicas' memory with what it has `offered`.
+pub async fn keep(agent: &Agent, offered: u64) -> Infallible {
     let mut earlier = BTreeMap::<ServiceId, Counters>::new();
     loop {
-        if let Ok((reports, usage)) = agent.ask(|node| Ok((node.reports(), node.usage_with_cpu()))).await {
+        let look = move |node: &crate::Node| {
+            node.review_memory(offered);
+            Ok((node.reports(), node.usage_with_cpu()))
+        };
+        if let Ok((reports, usage)) = agent.ask(look).await {
             let (later, mut samples) = (BTreeMap::from_iter(usage.replicas), agent.samples.0.lock());
             samples.retain(|service, _| later.contains_key(service));
             for service in reports.iter().filter(|it| it.role == ReplicaRole::Primary).map(|it| it.service) {

@@ -88,6 +88,7 @@ struct Daemon {
     uplink: Uplink,
     /// For each replica process to map.
     shared_times: OwnedFd,
+    shared: SharedTimes,
     early_tick: heartbeat::EarlyTick,
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// Verdicts wait for this lock, so nothing slow happens under it.
@@ -155,6 +156,7 @@ impl Node {
             served: served::ServedTimes::start(folder.clone())?,
             uplink,
             shared_times,
+            shared,
             early_tick: heartbeat::EarlyTick::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
@@ -351,6 +353,12 @@ impl Node {
     /// Each with the nodes that have yet to say whether they have a base file that its salvage lacks.
     pub fn reports_with_unheard(&self) -> Vec<(Report, Vec<NodeId>)> {
         self.0.all_hosted().iter().map(|hosted| self.report_with_salvage(hosted)).collect()
+    }
+
+    /// Tells the primaries whether memory is short, given what the node offers to its replicas.
+    pub fn review_memory(&self, offered: u64) {
+        let replicas = self.usage().replicas.into_iter().map(|(_, counters)| counters);
+        self.0.shared.set_short_of_memory(machine::is_short_of_memory(offered, replicas));
     }
 
     pub fn usage(&self) -> Usage {

@@ -220,10 +220,13 @@ impl Daemon {
             Some(primary) => (primary.sandbox().memory_bytes(), primary.committed().disk.bytes),
             None => (image.touched_bytes(), 0),
         };
+        let copies = service.sandbox().map(|it| it.copies()).unwrap_or_default();
         let counters = Counters {
             age: replica.clock.zero.elapsed(),
             memory_bytes: memory + image.file_overhead(),
             memory_limit: service.assignment.spec.program.memory,
+            duplicate_bytes: copies.all,
+            needed_duplicate_bytes: copies.needed,
             connections: service.sandbox().map_or(0, |it| it.open_connections()),
             file_bytes: image.file_bytes().max(allocated),
             file_limit: service.assignment.spec.program.disk_limit(),

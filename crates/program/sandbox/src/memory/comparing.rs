@@ -17,6 +17,8 @@ pub(super) enum Occasion {
     /// What is shipped need not be patched into the image before the threads go on.
     Cut,
     BetweenCuts,
+    /// As that, for pages that are not thought to have been written.
+    Check,
 }
 
 /// Where the bytes of a written page are.
@@ -149,8 +151,11 @@ impl Memory {
             self.image.patch_shipped();
         }
         let have_changed = shipped??;
-        if let Some(space) = owner {
-            self.ask_policy(|policy, stats| policy.note_copies_read(space, &copies, stats));
+        if occasion != Occasion::Check {
+            self.policy.note_written(object, &offsets);
+            if let Some(space) = owner {
+                self.ask_policy(|policy, stats| policy.note_copies_read(space, &copies, stats));
+            }
         }
 
         for ((&offset, source), &has_changed) in offsets.iter().zip(sources).zip(&have_changed) {

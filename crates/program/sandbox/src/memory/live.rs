@@ -336,6 +336,10 @@ impl Live {
         granules.filter(|(_, granule)| !granule.absent.is_empty()).map(|(&(_, start), _)| start)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (GranuleName, &Granule)> {
+        self.granules.iter().map(|(name, granule)| (*name, granule))
+    }
+
     /// The first granule with this name or a later one.
     pub fn first_from(&self, name: GranuleName) -> Option<GranuleName> {
         self.granules.range(name..).next().map(|(name, _)| *name)

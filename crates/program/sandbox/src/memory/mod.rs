@@ -12,6 +12,7 @@
 //! | a fault | `faults`, and then `private_faults`, `live_faults` or `blob_pages`; `wide` |
 //! | the kernel asks | `objects`, `unmapping` |
 //! | a cut | `collecting`, with `protecting` and `comparing`; `scrub`; `moving`; `footprints` |
+//! | copies have gone cold | `sweeping` |
 //! | a process changes hands | `caching`; `warm` |
 
 mod accounting;
@@ -32,6 +33,7 @@ mod private_faults;
 mod protecting;
 mod scrub;
 mod stretches;
+mod sweeping;
 mod unmapping;
 mod warm;
 mod wide;
@@ -54,6 +56,7 @@ pub(crate) use self::footprints::Footprint;
 use self::footprints::Survey;
 use self::live::{Live, granule_start};
 use self::mappings::{Cache, Kind, Mappings};
+pub use self::policy::Copies;
 #[cfg(feature = "test-hooks")]
 pub use self::policy::hooks::draw_memory_plans;
 use self::policy::{FaultPolicy, Stats};

@@ -107,11 +107,17 @@ impl Memory {
         let mut held = [0; PAGE as usize];
         self.image.read(object, offset, &mut held)?;
         let differs = *bytes != held && self.ship_page(object, offset, bytes)?;
-        // Whatever wrote it may have left it, and others, unprotected.
-        if differs && self.platform.tracking() == Tracking::Logged {
-            self.dirty.suspect_everything();
+        if differs {
+            self.distrust_tracking();
         }
         Ok(differs.into())
+    }
+
+    /// Whatever has written a page unnoticed may have left it, and others, unprotected.
+    pub(super) fn distrust_tracking(&mut self) {
+        if self.platform.tracking() == Tracking::Logged {
+            self.dirty.suspect_everything();
+        }
     }
 
     pub fn restart_scrub(&mut self) {

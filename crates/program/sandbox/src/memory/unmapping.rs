@@ -140,9 +140,14 @@ impl Memory {
     /// Leaves a granule of live pages to the image.
     pub(super) fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
         let start = granule_start(offset);
-        self.unmap_granule(object, start)?;
-        self.collect_dirty(object, start..start + GRANULE)?;
+        self.close_granule(object, start)?;
         self.live.remove([(object, start)])
+    }
+
+    /// Unmaps a granule of live pages everywhere, and ships what was written there.
+    pub(super) fn close_granule(&mut self, object: ObjectId, start: u64) -> Result<(), Error> {
+        self.unmap_granule(object, start)?;
+        self.collect_dirty(object, start..start + GRANULE)
     }
 
     fn usage(&self) -> Usage {

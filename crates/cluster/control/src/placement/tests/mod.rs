@@ -574,6 +574,21 @@ fn room_is_kept_for_a_lost_rack() {
 }
 
 #[test]
+fn a_primary_counts_with_the_copies_that_it_cannot_drop() {
+    let mut world = World::new(3, 3).with_services(1);
+    let service = world.fleet.services.values().next().unwrap().clone();
+    world.memory.insert(service.id, 4 * GIB);
+    world.pass(1);
+    let primary = world.fleet.health(&service).primary().unwrap();
+    for (duplicates, on_primary) in [(GIB, 5 * GIB), (4 * GIB, 8 * GIB)] {
+        world.fleet.reports.get_mut(&primary).unwrap().get_mut(&service.id).unwrap().duplicates = duplicates;
+        for load in Planner::new(&world.fleet).loads.values() {
+            assert_eq!(load.memory - REPLICA_OVERHEAD, if load.id == primary { on_primary } else { 5 * GIB });
+        }
+    }
+}
+
+#[test]
 fn survivors_that_lack_room_are_not_overfilled() {
     let mut world = World::new(6, 3);
     world.run(2, 40 * GIB).unwrap();

@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::time::Duration;
 
 use image::{GRANULE, PAGE};
 use kernel::SpaceId;
 use rand::prelude::*;
 
 use super::{Fault, LivePlan, Plan, PrivatePlan, ReusePlan, Stats, Tuning};
-use crate::memory::live::granule_start;
+use crate::memory::live::{GranuleName, granule_start};
 
 // A seed, from which every sandbox draws its plans. It shows that no plan is wrong, and makes programs several
 // times slower. Set it for the sandbox's tests after any change to memory. See journal/memory-parts.md.
@@ -48,6 +49,7 @@ pub(super) fn tuning() -> Tuning {
         "moves" => tuning.cost_of_a_move = u64::MAX,
         "new-live" => tuning.copies_of_a_heavy_writer = u64::MAX,
         "new-ahead" => tuning.most_new_ahead = 0,
+        "sweeps" => tuning.copies_worth_a_drop = u64::MAX,
         "map-at-restore" => tuning.most_mappings_at_a_restore = 0,
         other => panic!("{WITHOUT} names no predictor: {other}"),
     }
@@ -151,6 +153,17 @@ impl Dice {
 
     pub fn plan_reuse(&mut self) -> ReusePlan {
         ReusePlan { too_many_copies: self.too_many_copies(), populates: self.0.random() }
+    }
+
+    /// Mostly one that a thread can write now, hot or not.
+    pub fn plan_drop(&mut self, stats: &Stats) -> Option<GranuleName> {
+        let mapped = stats.mappings.all().filter(|(_, it)| it.is_writable);
+        let mapped = mapped.map(|(space, it)| (space.object(), granule_start(it.range.start)));
+        mapped.chain(stats.live.all().map(|(name, _)| name)).choose(&mut self.0)
+    }
+
+    pub fn pause_of_sweep(&mut self) -> Duration {
+        Duration::from_micros(self.one_of([0, 100, 1000, 5000]))
     }
 
     /// It is asked at every cut.

@@ -1,4 +1,4 @@
-//! Guesses how much to map and copy at a fault, and which memory to make live at a cut.
+//! Guesses how much to map and copy at a fault, which memory to make live at a cut, and which copies to drop.
 //!
 //! It only plans: it changes nothing but its own predictors, and is told the time. Any [legal](Plan::is_legal) plan
 //! gives the program the same bytes, so a bad guess costs only time. Tests prove that with plans drawn from a seed.
@@ -8,20 +8,24 @@ pub mod hooks;
 mod plan;
 mod predictors;
 mod stats;
+mod sweep;
 mod tuning;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use image::{GRANULE, PAGE};
 use kernel::SpaceId;
 use rustc_hash::FxHashMap;
-use state::Moment;
+use state::{Moment, ObjectId};
 
 pub use self::plan::{Fault, LivePlan, Outcome, Plan, PrivatePlan, ReusePlan};
 use self::predictors::{ColdFaults, Readahead, Scan, Throttle};
 pub use self::stats::Stats;
+pub use self::sweep::Copies;
+use self::sweep::Sweep;
 pub use self::tuning::Tuning;
-use super::live::granule_start;
+use super::live::{GranuleName, granule_start};
 
 /// What is known of a space that has a process.
 #[derive(Default)]
@@ -42,6 +46,7 @@ pub struct FaultPolicy {
     /// For moves to live pages, and the granule that is to move next.
     moving: Throttle,
     next_move: Option<(SpaceId, u64)>,
+    sweep: Sweep,
     #[cfg(feature = "test-hooks")]
     dice: Option<hooks::Dice>,
 }
@@ -59,6 +64,7 @@ impl FaultPolicy {
             copying: Throttle::default(),
             moving: Throttle::default(),
             next_move: None,
+            sweep: Sweep::default(),
             #[cfg(feature = "test-hooks")]
             dice: hooks::Dice::for_this_thread(),
         }
@@ -265,5 +271,62 @@ impl FaultPolicy {
 
     pub fn note_move(&mut self, took: Range<Moment>) {
         self.moving.note_work(took, self.tuning.moving_pace);
+    }
+
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.sweep.is_short_of_memory = is_short;
+    }
+
+    pub fn copies(&self) -> Copies {
+        self.sweep.copies()
+    }
+
+    /// For rising pages that have been compared, because they may have been written.
+    pub fn note_written(&mut self, object: ObjectId, pages: &[u64]) {
+        self.sweep.note_written(object, pages, &self.tuning);
+    }
+
+    /// A granule whose copies are to be dropped. Any is legal, even one that no longer exists.
+    pub fn plan_drop(&mut self, stats: &Stats, now: Moment) -> Option<GranuleName> {
+        if now >= self.sweep.period_ends() {
+            let (own, shared) = self.count_copies(stats);
+            self.sweep.end_period(now, own, (shared, stats.image.touched_bytes()), &self.tuning);
+        }
+        let drawn = None;
+        #[cfg(feature = "test-hooks")]
+        let drawn = drawn.or(self.dice.as_mut().and_then(|dice| dice.plan_drop(stats)));
+        let (object, start) = drawn.or_else(|| self.sweep.take_next(&self.tuning))?;
+        if let Some(history) = self.histories.get_mut(&SpaceId::owning(object)) {
+            history.copies_read_in.remove(&start);
+        }
+        Some((object, start))
+    }
+
+    /// The granules of spaces' own memory that have copies, with about how many, and the bytes of all other live pages.
+    fn count_copies(&self, stats: &Stats) -> (Vec<(GranuleName, u64)>, u64) {
+        let (mut own, mut shared) = (Vec::new(), 0);
+        for (name, granule) in stats.live.all() {
+            let pages = granule.filled_pages() as u64;
+            if granule.is_own_memory() { own.push((name, pages)) } else { shared += pages * PAGE }
+        }
+        for (object, history) in self.histories.iter().map(|(space, it)| (space.object(), it)) {
+            let private = history.copies_read_in.iter().filter(|it| stats.live.get(object, *it.0).is_none());
+            own.extend(
+                private.map(|(&at, &read)| ((object, at), read.min(stats.image.count_pages(object, at)))),
+            );
+        }
+        (own, shared)
+    }
+
+    /// Until [`plan_drop`](Self::plan_drop) is worth asking again, after a drop that `began` then, or after none.
+    pub fn pause_of_sweep(&mut self, began: Option<Moment>, now: Moment) -> Duration {
+        #[cfg(feature = "test-hooks")]
+        if let Some(dice) = &mut self.dice {
+            return dice.pause_of_sweep();
+        }
+        match began {
+            Some(began) => ((now - began) * self.tuning.sweeping_pace).min(self.tuning.sweep_period),
+            None => self.sweep.period_ends() - now,
+        }
     }
 }

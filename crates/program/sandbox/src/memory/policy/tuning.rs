@@ -77,6 +77,19 @@ pub struct Tuning {
     /// One that is filling its heap gets up to this much more in one fault.
     pub most_new_ahead: u64,
 
+    /// Granules are judged by what is written in this time.
+    pub sweep_period: Duration,
+    /// An image of this size that has grown by one part in so many has been filled. A busy server rewrites a smaller
+    /// one so soon that dropping its copies would only cost time.
+    pub large_heap: u64,
+    pub part_that_is_a_fill: u64,
+    /// A fill goes on for as long as each period adds this much.
+    pub rest_of_a_fill: u64,
+    /// Fewer pages don't pay for the fault that maps their granule again.
+    pub copies_worth_a_drop: u64,
+    /// After each drop the supervisor does other things for this many times as long.
+    pub sweeping_pace: u32,
+
     /// A restored program's first answer waits for these, at 20 to 50 µs a mapping. The rest is mapped by its faults.
     pub most_mappings_at_a_restore: usize,
     /// Of pages that lie too thinly to be mapped, as a stack's do.
@@ -127,6 +140,13 @@ impl Tuning {
         moving_pace: 32,
         copies_of_a_heavy_writer: 2048,
         most_new_ahead: 16 * GRANULE,
+
+        sweep_period: Duration::from_secs(5),
+        large_heap: 256 << 20,
+        part_that_is_a_fill: 8,
+        rest_of_a_fill: 8 << 20,
+        copies_worth_a_drop: 32,
+        sweeping_pace: 24,
 
         most_mappings_at_a_restore: 1280,
         most_copied_at_a_restore: 16 << 20,
