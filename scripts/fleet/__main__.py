@@ -12,13 +12,15 @@ on all machines at once, as root: each knows its part by its address. At last ga
     python3 scripts/fleet load plan calm
     python3 scripts/fleet load plan drain --drain n7 --seconds 60
     python3 scripts/fleet load plan loss --lose r1 --seconds 120
+    python3 scripts/fleet load plan return --back --seconds 120
     python3 scripts/fleet down plan
     python3 scripts/fleet report gathered/*
 
-Use machines that do nothing else: a lost one answers no other until the next `up` or `down`.
+Use machines that do nothing else: a lost one answers no other until `--back`, or the next `up` or `down`.
 """
 
 import argparse
+import resource
 from pathlib import Path
 
 import daemons
@@ -44,10 +46,12 @@ def main():
 
     option = step(plan.prepare, has_plan=False)
     option("folder", type=Path)
-    option("--servers", type=addresses, required=True, help="dealt out to the racks; the first three also run etcd")
+    option("--servers", type=addresses, required=True, help="dealt out to the racks")
+    option("--controls", type=addresses, default=[], help="three machines for etcd alone [default: the first servers]")
     option("--clients", type=addresses, required=True, help="each has a gateway, and a share of the services")
     option("--racks", type=int, default=8)
-    option("--each", type=int, default=8, help="services for each server")
+    option("--nodes-each", type=int, default=1, help="nodes on each server, which then share its cores and disk")
+    option("--each", type=int, default=8, help="services for each node")
     option("--heap", default="200M")
     option("--large", type=int, default=0, help="how many of the services have a heap of 2G")
     option("--programs", required=True, help="the folder with understudy, understudy-lab and dispatch on every machine")
@@ -64,13 +68,18 @@ def main():
         option = step(function)
         option("name", nargs="?", default=function.__name__, help="of this run, in the report")
         option("--rate", type=int, default=2000)
+        option("--uneven", action="store_true", help="the Nth service gets an Nth of the rate, and at least one")
+        option("--connections", type=int, default=64)
         option("--seconds", type=int, default=20)
-    option("--impatient", action="store_true", help="clients reset a connection after 1 s, and open another")
+        option("--impatient", action="store_true", help="clients reset a connection after 1 s, and open another")
     option("--lose", metavar="RACK")
     option("--drain", type=addresses, metavar="NODE,...")
-    option("--after", type=int, default=25, help="the second of the load in which either of those begins")
+    option("--back", action="store_true", help="the lost rack returns")
+    option("--after", type=int, default=25, help="the second of the load in which any of those begins")
     step(report.report, has_plan=False)("logs", type=Path, nargs="+", help="every machine's folder of logs")
 
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     arguments = vars(parser.parse_args())
     arguments.pop("function")(**arguments)
 

@@ -6,48 +6,75 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from plan import CLIENT_NETWORK, CONTROL_MACHINES, SERVICE_NETWORK
+import usage
+from plan import CLIENT_NETWORK, SERVICE_NETWORK
 
 NAMESPACE = "understudy-fleet"
 IN_NAMESPACE = ["ip", "netns", "exec", NAMESPACE]
 DEVICE = "fleet-clients"
+MARKERS = "/run/understudy-fleet"
 
 
 def up(plan, link):
     """Start the daemons, or those of a lost rack again."""
     set_reachable(plan, True)
-    name, number = plan.me["name"], plan.me["index"] + 1
-    if plan.is_server:
-        run("sysctl", "-qe", "kernel.perf_event_paranoid=2")
-        if number <= CONTROL_MACHINES:
-            launch(plan, "etcd", f"e{number}")
-            launch(plan, "control", f"c{number}")
-        rates = ["--link-mbit", link * 8, "--rebuild-rate", link * 1_000_000 // 3]
-        launch(plan, "node", name, *rates, *plan.node_options)
-    else:
+    start_meter(plan)
+    if plan.is_client:
         connect_clients(plan)
-        launch(plan, "gateway", name, "--clients", CLIENT_NETWORK)
+        launch(plan, "gateway", plan.me["name"], "--clients", CLIENT_NETWORK)
+        return
+    run("sysctl", "-qe", "kernel.perf_event_paranoid=2")
+    if number := plan.me["member"]:
+        launch(plan, "etcd", f"e{number}")
+        launch(plan, "control", f"c{number}")
+    nodes, budget = plan.me["nodes"], link * 1_000_000 // 3
+    (plan.logs / "budget.json").write_text(json.dumps({"link": link, "budget": budget}))
+    for name in nodes:
+        options = ["--link-mbit", link * 8, "--rebuild-rate", budget // len(nodes), "--markers", f"{MARKERS}/{name}"]
+        options += ["--shared-system-files", plan.data / "system"] if len(nodes) > 1 and not shares_files(plan) else []
+        launch(plan, "node", name, *options, *plan.node_options)
+
+
+def shares_files(plan):
+    return any(it.startswith("--shared-system-files") for it in plan.node_options)
+
+
+def come_back(plan):
+    up(plan, json.loads((plan.logs / "budget.json").read_text())["link"])
 
 
 def start(plan):
     """Start all services at once, and wait until their heaps are full and have three copies."""
     if not plan.is_operator:
         return
-    wait_for("every node", lambda: [it["state"] for it in ask(plan, "nodes")] == ["up"] * len(plan.servers))
+    wait_for("every node", lambda: [it["state"] for it in ask(plan, "nodes")] == ["up"] * len(plan.nodes))
     line = "{name} --copy {0}/dispatch:/dispatch -- /dispatch --mode workers --heap {heap}\n"
     (plan.data / "services").write_text("".join(line.format(plan.programs, **it) for it in plan.services()))
-    began = time.time()
-    plan.order("apply", "--file", plan.data / "services")
+    heaps = {it["name"]: size(it["heap"]) for it in plan.services()}
+    began, services = time.time(), {}
 
-    def is_ready(service):
-        # Nodes report sizes only roughly. A load waits for the rest, since a server answers once its heap is full.
-        heap = next(size(it["heap"]) for it in plan.services() if it["name"] == service["name"])
-        return service["state"] == "protected" and service["memory"] >= heap * 0.8
+    def are_ready():
+        if applied.done() and applied.exception():
+            raise SystemExit(f"apply failed: {applied.exception()}")
+        looked = ask(plan, "status")
+        for status in looked:
+            service = services.setdefault(status["name"], {"heap": heaps[status["name"]]})
+            service |= {key: status[key] for key in ("primary", "members")}
+            if status["primary"] and status["memory"]:
+                service.setdefault("running", time.time() - began)
+            # Nodes report sizes only roughly. A load waits for the rest, since a server answers once its heap is full.
+            if status["state"] == "protected" and status["memory"] >= service["heap"] * 0.8:
+                service.setdefault("ready", time.time() - began)
+        return sum("ready" in it for it in services.values()) == len(heaps)
 
-    wait_for("every service", lambda: all(map(is_ready, ask(plan, "status"))))
-    record = {"seconds": time.time() - began, "events": events_since(plan, began)}
+    with ThreadPoolExecutor() as thread:
+        applied = thread.submit(plan.order, "apply", "--file", plan.data / "services")
+        wait_for("every service", are_ready, 400 + len(heaps) // 20)
+    record = {"began": began, "services": services, "events": events_since(plan, began)}
     (plan.logs / "start.json").write_text(json.dumps(record))
 
 
@@ -65,16 +92,28 @@ def lose_power(plan):
     kill_daemons(plan)
 
 
+def is_lost(plan):
+    return not any(plan.data.glob("*.pid"))
+
+
 def launch(plan, role, name, *options):
-    """Unless it is running."""
-    pid_file, home = plan.data / f"{role}.pid", plan.data / f"{role}-home"
-    if pid_file.exists():
-        return
-    shutil.copytree(plan.home / "issued" / f"{role}-{name}", home, dirs_exist_ok=True)
-    words = map(str, [plan.understudy, role, "--home", home, "--data", plan.data / role, *options])
-    with open(plan.logs / f"{role}.log", "a") as log:
-        daemon = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-    pid_file.write_text(str(daemon.pid))
+    home = plan.data / f"{name}-home"
+    if not home.exists():
+        shutil.copytree(plan.home / "issued" / f"{role}-{name}", home)
+    spawn(plan, f"{role}-{name}", plan.understudy, role, "--home", home, "--data", plan.data / name, *options)
+
+
+def start_meter(plan):
+    spawn(plan, "meter", sys.executable, usage.__file__, json.dumps(plan.me))
+
+
+def spawn(plan, name, *words):
+    """Unless it is running. It stays until `down`."""
+    pid_file = plan.data / f"{name}.pid"
+    if not pid_file.exists():
+        with open(plan.logs / f"{name}.log", "a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            pid_file.write_text(str(subprocess.Popen(map(str, words), start_new_session=True, **streams).pid))
 
 
 def kill_daemons(plan):
@@ -82,10 +121,11 @@ def kill_daemons(plan):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(int(pid_file.read_text()), signal.SIGKILL)
         pid_file.unlink()
+    shutil.rmtree(MARKERS, ignore_errors=True)
 
 
 def set_reachable(plan, is_reachable):
-    others = [it["address"] for it in plan.servers + plan.clients if it != plan.me]
+    others = [it["address"] for it in plan.machines if it != plan.me]
     lines = "".join(f"route {'delete' if is_reachable else 'add'} blackhole {it}\n" for it in others)
     subprocess.run(["ip", "-force", "-batch", "-"], input=lines.encode(), capture_output=True, check=not is_reachable)
 
@@ -121,7 +161,7 @@ def wait_for(what, is_there, seconds=400):
         with contextlib.suppress(subprocess.SubprocessError):
             if is_there():
                 return
-        time.sleep(1)
+        time.sleep(0.5)
     raise SystemExit(f"{what} did not come in {seconds} s: see the logs")
 
 

@@ -1,19 +1,22 @@
-"""What the machines' links carry, which a rebuild's budget is a part of."""
+"""What the machines' links and disks can do, from which the limits and a rebuild's budget follow."""
 
 import contextlib
 import json
+import os
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from statistics import median
 
 PORT = 7900
 STREAMS = 4
 SECONDS = 4
 PATIENCE = 30
+SAMPLES = 200
 
 
 def link(plan):
-    """Have each server send to the next four at once, and note what it gets."""
+    """Have each server send to the next four at once, and note what it gets. Time its round trips and its disk."""
     if not plan.is_server:
         return
     ring = plan.servers[plan.me["index"] + 1 :] + plan.servers[: plan.me["index"]]
@@ -21,8 +24,41 @@ def link(plan):
         listener.settimeout(PATIENCE)
         sent = [threads.submit(send, server["address"]) for server in ring[:STREAMS]]
         rate = sum(threads.map(receive, [listener] * len(sent)))
-    (plan.logs / "link.json").write_text(json.dumps(rate))
+    found = {"link": rate, "round_trip": time_round_trips(ring[0]["address"])} | time_disk(plan.data / "probe")
+    (plan.logs / "link.json").write_text(json.dumps(found))
     print(f"{rate / 1e6:.0f} MB/s")
+
+
+def time_round_trips(address):
+    """A refusal is an answer, and needs no server."""
+
+    def knock():
+        with contextlib.suppress(ConnectionRefusedError):
+            socket.create_connection((address, PORT + 1), PATIENCE).close()
+
+    time.sleep(1)
+    return median(timed(knock) for _ in range(SAMPLES))
+
+
+def time_disk(path):
+    chunk = os.urandom(1 << 20)
+    with open(path, "wb", buffering=0) as file:
+        path.unlink()
+
+        def save(count, size):
+            file.seek(0)
+            for _ in range(count):
+                file.write(chunk[:size])
+            os.fdatasync(file.fileno())
+
+        speed = (512 << 20) / timed(lambda: save(512, 1 << 20))
+        return {"disk": speed, "flush": median(timed(lambda: save(1, 4096)) for _ in range(SAMPLES))}
+
+
+def timed(action):
+    began = time.perf_counter()
+    action()
+    return time.perf_counter() - began
 
 
 def send(address):

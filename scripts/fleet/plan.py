@@ -12,24 +12,36 @@ SERVICE_NETWORK = IPv4Network("10.200.0.0/16")
 # Clients use this in a namespace that has no other route than to the services.
 CLIENT_NETWORK = IPv4Network("10.201.0.0/16")
 CONTROL_MACHINES = 3
+# Of a server with several nodes.
+FIRST_PORT, PORTS_EACH = 8000, 2
 
 
-def prepare(folder, servers, clients, racks, **settings):
+def prepare(folder, servers, controls, clients, racks, nodes_each, **settings):
     """Make the plan and the keys."""
     folder.mkdir(parents=True)
     settings["understudy"] = settings["understudy"] or f"{settings['programs']}/understudy"
+    members = controls or servers[:CONTROL_MACHINES]
+
+    def machine(name, address, index, nodes):
+        member = members.index(address) + 1 if address in members else None
+        place = {"address": address, "rack": f"r{index % racks + 1}", "index": index}
+        return {"name": name, "nodes": nodes, "member": member} | place
+
     settings["servers"] = [
-        {"name": f"n{index + 1}", "address": address, "rack": f"r{index % racks + 1}", "index": index}
+        machine(f"n{index + 1}", address, index, [f"n{index + 1 + it * len(servers)}" for it in range(nodes_each)])
         for index, address in enumerate(servers)
     ]
+    settings["controls"] = [machine(f"c{index + 1}", address, index, []) for index, address in enumerate(controls)]
     settings["clients"] = [
         {"name": f"g{index + 1}", "address": address, "index": index} for index, address in enumerate(clients)
     ]
     (folder / "plan.json").write_text(json.dumps(settings))
     plan = Plan(folder)
-    plan.order("init", "--etcd", ",".join(servers[:CONTROL_MACHINES]), "--service-network", SERVICE_NETWORK)
+    plan.order("init", "--etcd", ",".join(members), "--service-network", SERVICE_NETWORK)
     for server in plan.servers:
-        plan.order("issue", "node", server["name"], "--address", server["address"], "--rack", server["rack"])
+        for turn, node in enumerate(server["nodes"]):
+            address = server["address"] + (f":{FIRST_PORT + PORTS_EACH * turn}" if nodes_each > 1 else "")
+            plan.order("issue", "node", node, "--address", address, "--rack", server["rack"])
     for client in plan.clients:
         plan.order("issue", "gateway", client["name"], "--address", client["address"], "--unique-clients")
 
@@ -39,10 +51,12 @@ class Plan:
         self.home = Path(folder).resolve() / "home"
         vars(self).update(json.loads((self.home.parent / "plan.json").read_text()))
         self.data, self.logs = Path(self.data), Path(self.logs)
+        self.machines = self.servers + self.controls + self.clients
+        self.nodes = [node for server in self.servers for node in server["nodes"]]
 
     @cached_property
     def me(self):
-        for machine in self.servers + self.clients:
+        for machine in self.machines:
             if is_own(machine["address"]):
                 self.data.mkdir(parents=True, exist_ok=True)
                 self.logs.mkdir(parents=True, exist_ok=True)
@@ -54,23 +68,27 @@ class Plan:
         return self.me in self.servers
 
     @property
+    def is_client(self):
+        return self.me in self.clients
+
+    @property
     def is_operator(self):
         return self.me == self.clients[0]
 
     def services(self):
         """The large ones come first, so that their replicas are placed on different nodes."""
-        for index in range(len(self.servers) * self.each):
+        for index in range(len(self.nodes) * self.each):
             heap = "2G" if index < self.large else self.heap
             yield {"name": f"s{index + 1}", "index": index, "heap": heap}
 
     def services_of_this_client(self):
         return list(self.services())[self.me["index"] :: len(self.clients)]
 
-    def order(self, *words, timeout=600):
+    def order(self, *words, timeout=1200, stderr=None):
         """Runs an operator's command, and returns what it printed."""
         environment = os.environ | {"UNDERSTUDY_HOME": str(self.home)}
         words = [self.understudy, *map(str, words)]
-        return subprocess.run(words, env=environment, stdout=subprocess.PIPE, check=True, timeout=timeout).stdout
+        return subprocess.check_output(words, env=environment, stderr=stderr, timeout=timeout)
 
 
 def is_own(address):

@@ -8,7 +8,8 @@ MOST_SHOWN = 6
 
 def describe_stalls(records: list[dict], operator: dict) -> None:
     machines = {it["machine"]["name"]: it for it in records}
-    began = operator["usage"][0]["time"]
+    hosts = machines | {node: it for it in records for node in it["machine"].get("nodes", [])}
+    began = operator["began"]
     stalls = [
         (max(service["stalls"], key=lambda it: it["length_ms"]), service, name)
         for name, record in machines.items()
@@ -22,8 +23,8 @@ def describe_stalls(records: list[dict], operator: dict) -> None:
         status = status_at(operator, service["target"], start)
         print(f"  {status['name']} for {seconds:.1f} s, from second {start - began:.1f}")
         for name in client, status["primary"], *status["backups"]:
-            if name in machines:
-                print(f"    {name}: {condition(machines[name], start, start + seconds)}")
+            if name in hosts:
+                print(f"    {name}: {condition(hosts[name], start, start + seconds)}")
 
 
 def status_at(operator: dict, target: str, instant: float) -> dict:
@@ -33,7 +34,7 @@ def status_at(operator: dict, target: str, instant: float) -> dict:
 
 
 def condition(record: dict, start: float, end: float) -> str:
-    if record.get("lost", end) < end:
+    if record.get("lost", end) < end or not record["usage"]:
         return "lost"
     first = next((it for it in reversed(record["usage"]) if it["time"] <= start), record["usage"][0])
     last = next((it for it in record["usage"] if it["time"] >= end), record["usage"][-1])

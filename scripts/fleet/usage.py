@@ -1,7 +1,10 @@
-"""What a machine is using, as counts that only grow."""
+"""What a machine is using, as counts that only grow. Run by itself, it prints them every two seconds."""
 
 import contextlib
+import json
 import os
+import subprocess
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -10,7 +13,9 @@ TICK = os.sysconf("SC_CLK_TCK")
 
 
 class Meter:
-    def __init__(self):
+    def __init__(self, address):
+        cards = json.loads(subprocess.check_output(["ip", "-json", "address"]))
+        self.card = next(it["ifname"] for it in cards if any(own["local"] == address for own in it["addr_info"]))
         self.seen, self.seconds, self.packets = {}, Counter(), {}
 
     def read(self):
@@ -18,8 +23,17 @@ class Meter:
         times = [int(it) / TICK for it in Path("/proc/stat").read_text().split()[1:9]]
         disks = [it.read_text().split() for it in Path("/sys/block").glob("*/stat") if (it.parent / "device").exists()]
         memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
+        lines = (it.split(":") for it in Path("/proc/net/dev").read_text().splitlines()[2:])
+        traffic = next(counts.split() for card, counts in lines if card.strip() == self.card)
         return {
             "time": time.time(),
+            "user": times[0] + times[1],
+            "system": times[2],
+            "interrupts": times[5] + times[6],
+            "iowait": times[4],
+            "received": int(traffic[0]),
+            "sent": int(traffic[8]),
+            "disk_busy": max((int(it[9]) for it in disks), default=0) / 1000,
             # Idle time is exact, where the busy times are sampled.
             "idle": times[3] + times[4],
             "stolen": times[7],
@@ -63,3 +77,14 @@ def count_packets(pid, fields):
         counts = {name: int(it) for names, values in zip(lines[::2], lines[1::2]) for name, it in zip(names, values)}
         return {kind: counts[field] for kind, field in fields.items()}
     return {}
+
+
+def main(machine):
+    meter, constants = Meter(machine["address"]), {"name": machine["name"], "cores": os.cpu_count()}
+    while True:
+        print(json.dumps(meter.read() | constants), flush=True)
+        time.sleep(2)
+
+
+if __name__ == "__main__":
+    main(json.loads(sys.argv[1]))
