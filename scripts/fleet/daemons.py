@@ -16,7 +16,9 @@ from plan import CLIENT_NETWORK, SERVICE_NETWORK
 NAMESPACE = "understudy-fleet"
 IN_NAMESPACE = ["ip", "netns", "exec", NAMESPACE]
 DEVICE = "fleet-clients"
-MARKERS = "/run/understudy-fleet"
+MARKERS = "/dev/shm/understudy-fleet"
+
+spawned = {}
 
 
 def up(plan, link):
@@ -26,7 +28,14 @@ def up(plan, link):
     if plan.is_client:
         connect_clients(plan)
         launch(plan, "gateway", plan.me["name"], "--clients", CLIENT_NETWORK)
-        return
+    else:
+        launch_server(plan, link)
+    time.sleep(1)
+    if ended := [name for name, process in spawned.items() if process.poll() is not None]:
+        raise SystemExit(f"{ended[0]} ended at once: {(plan.logs / f'{ended[0]}.log').read_text()[-500:]}")
+
+
+def launch_server(plan, link):
     run("sysctl", "-qe", "kernel.perf_event_paranoid=2")
     if number := plan.me["member"]:
         launch(plan, "etcd", f"e{number}")
@@ -51,7 +60,7 @@ def start(plan):
     """Start all services at once, and wait until their heaps are full and have three copies."""
     if not plan.is_operator:
         return
-    wait_for("every node", lambda: [it["state"] for it in ask(plan, "nodes")] == ["up"] * len(plan.nodes))
+    wait_for(plan, "every node", lambda: [it["state"] for it in ask(plan, "nodes")] == ["up"] * len(plan.nodes))
     line = "{name} --copy {0}/dispatch:/dispatch -- /dispatch --mode workers --heap {heap}\n"
     (plan.data / "services").write_text("".join(line.format(plan.programs, **it) for it in plan.services()))
     heaps = {it["name"]: size(it["heap"]) for it in plan.services()}
@@ -73,7 +82,7 @@ def start(plan):
 
     with ThreadPoolExecutor() as thread:
         applied = thread.submit(plan.order, "apply", "--file", plan.data / "services")
-        wait_for("every service", are_ready, 400 + len(heaps) // 20)
+        wait_for(plan, "every service", are_ready)
     record = {"began": began, "services": services, "events": events_since(plan, began)}
     (plan.logs / "start.json").write_text(json.dumps(record))
 
@@ -113,7 +122,8 @@ def spawn(plan, name, *words):
     if not pid_file.exists():
         with open(plan.logs / f"{name}.log", "a") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            pid_file.write_text(str(subprocess.Popen(map(str, words), start_new_session=True, **streams).pid))
+            spawned[name] = subprocess.Popen(map(str, words), start_new_session=True, **streams)
+        pid_file.write_text(str(spawned[name].pid))
 
 
 def kill_daemons(plan):
@@ -134,14 +144,15 @@ def connect_clients(plan):
     """In a namespace of their own, no packet for a service can take a default route, nor can one for a client."""
     if NAMESPACE.encode() in run("ip", "netns", "list"):
         return
-    outside, inside = (CLIENT_NETWORK[2 * plan.me["index"] + end] for end in (1, 2))
+    outside, inside = (CLIENT_NETWORK[4 * plan.me["index"] + end] for end in (1, 2))
     for network in SERVICE_NETWORK, CLIENT_NETWORK:
         run("ip", "route", "replace", "blackhole", network, "metric", 1000)
     run("sysctl", "-qw", "net.ipv4.ip_forward=1")
     run("ip", "netns", "add", NAMESPACE)
     run("ip", "link", "add", DEVICE, "type", "veth", "peer", "name", DEVICE, "netns", NAMESPACE)
-    for prefix, own, peer in ([], outside, inside), (IN_NAMESPACE, inside, outside):
-        run(*prefix, "ip", "address", "add", own, "peer", peer, "dev", DEVICE)
+    # A subnet, since a machine with `arp_ignore` set answers for no address that has a `peer`.
+    for prefix, own in ([], outside), (IN_NAMESPACE, inside):
+        run(*prefix, "ip", "address", "add", f"{own}/30", "dev", DEVICE)
         run(*prefix, "ip", "link", "set", DEVICE, "up")
     run(*IN_NAMESPACE, "ip", "route", "add", SERVICE_NETWORK, "via", outside)
 
@@ -155,13 +166,14 @@ def events_since(plan, since):
     return [json.loads(line) for line in lines]
 
 
-def wait_for(what, is_there, seconds=400):
+def wait_for(plan, what, is_there):
+    seconds = 400 + len(plan.nodes) // 2
     deadline = time.time() + seconds
     while time.time() < deadline:
         with contextlib.suppress(subprocess.SubprocessError):
             if is_there():
                 return
-        time.sleep(0.5)
+        time.sleep(plan.look_interval)
     raise SystemExit(f"{what} did not come in {seconds} s: see the logs")
 
 

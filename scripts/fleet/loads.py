@@ -59,7 +59,7 @@ def load(plan, name, lose, drain, back, after, **clients):
     with recording(plan, name, record), ThreadPoolExecutor() as thread:
         struck = (lose or drain or back) and thread.submit(strike)
         watchers = [repeat(ask_why(plan, record), 1, done)] if plan.is_client else []
-        watchers += [repeat(note_changes(plan, record), 0.5, done)] if plan.is_operator else []
+        watchers += [repeat(note_changes(plan, record), plan.look_interval, done)] if plan.is_operator else []
         play(plan, record, daemons.IN_NAMESPACE, lambda service: f"{addresses[service['name']]}:7000", **clients)
         done.set()
         for watcher in watchers:
@@ -95,7 +95,9 @@ def play(plan, record, prefix, address_of, rate, uneven, connections, seconds, i
     for service in plan.services_of_this_client():
         own_rate = f"?rate={max(rate // (service['index'] + 1), 1)}" if uneven else ""
         words.append(f"dispatch://{address_of(service)}{own_rate}")
-    record["load"] = json.loads(subprocess.run(map(str, words), stdout=subprocess.PIPE).stdout)
+    if not (printed := subprocess.run(map(str, words), stdout=subprocess.PIPE).stdout):
+        raise SystemExit("the load could not run")
+    record["load"] = json.loads(printed)
 
 
 def ask_why(plan, record):

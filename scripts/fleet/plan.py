@@ -75,6 +75,11 @@ class Plan:
     def is_operator(self):
         return self.me == self.clients[0]
 
+    @property
+    def look_interval(self):
+        """A look at a large fleet is itself a load."""
+        return max(0.5, len(self.nodes) * self.each / 5000)
+
     def services(self):
         """The large ones come first, so that their replicas are placed on different nodes."""
         for index in range(len(self.nodes) * self.each):

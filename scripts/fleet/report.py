@@ -11,6 +11,7 @@ from time_spent import Hardware, describe_phase, describe_requests, describe_sta
 
 # A bystander's p99 is taken over at least this many seconds, however quick the rebuild.
 SHORTEST_SPAN = 20
+VIOLATIONS_SHOWN = 5
 
 
 def report(logs):
@@ -25,7 +26,10 @@ def report(logs):
         describe_start(hardware, json.loads(file.read_text()))
     for name, records in sorted(runs.items(), key=lambda run: run[1][0]["began"]):
         print(f"\n{name}, at {records[0]['rate']}")
-        describe(hardware, records)
+        if any("load" in it for it in records):
+            describe(hardware, records)
+        else:
+            print("  NO LOAD RAN")
 
 
 def describe(hardware, records):
@@ -40,7 +44,8 @@ def describe(hardware, records):
 
     keys = "checked", "wrong_answers", "resets", "unanswered", "given_up"
     print(f"  {len(services)} services: " + ", ".join(f"{sum(it[key] for it in loads)} {key}" for key in keys))
-    for violation in [(it["target"], violation) for it in services for violation in it["violations"]][:10]:
+    firsts = {(it["target"], one["kind"]): (it["target"], one) for it in services for one in it["violations"][::-1]}
+    for violation in sorted(firsts.values(), key=lambda it: it[1]["kind"] == "long_stall")[:VIOLATIONS_SHOWN]:
         print(f"  VIOLATION: {violation}")
     print(f"  longest stall, ms: {spread(it['longest_stall_ms'] for it in services)}")
     print(f"  longest wait, ms: {spread(it['longest_wait_ms'] for it in services)}")
