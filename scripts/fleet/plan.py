@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import subprocess
 from functools import cached_property
@@ -51,6 +52,7 @@ class Plan:
         self.home = Path(folder).resolve() / "home"
         vars(self).update(json.loads((self.home.parent / "plan.json").read_text()))
         self.data, self.logs = Path(self.data), Path(self.logs)
+        self.own_home = self.home
         self.machines = self.servers + self.controls + self.clients
         self.nodes = [node for server in self.servers for node in server["nodes"]]
 
@@ -58,7 +60,10 @@ class Plan:
     def me(self):
         for machine in self.machines:
             if is_own(machine["address"]):
-                self.data.mkdir(parents=True, exist_ok=True)
+                # A home remembers its cluster, and would take the next one for that with its etcd wiped.
+                self.own_home = self.data / "operator"
+                if not self.own_home.exists():
+                    shutil.copytree(self.home, self.own_home, ignore=shutil.ignore_patterns("issued"))
                 self.logs.mkdir(parents=True, exist_ok=True)
                 return machine
         raise SystemExit("none of the plan's addresses is this machine's")
@@ -91,7 +96,7 @@ class Plan:
 
     def order(self, *words, timeout=1200, stderr=None):
         """Runs an operator's command, and returns what it printed."""
-        environment = os.environ | {"UNDERSTUDY_HOME": str(self.home)}
+        environment = os.environ | {"UNDERSTUDY_HOME": str(self.own_home)}
         words = [self.understudy, *map(str, words)]
         return subprocess.check_output(words, env=environment, stderr=stderr, timeout=timeout)
 
