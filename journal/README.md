@@ -163,6 +163,9 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Copysets, one wave of repairs, and a bounded pass](copysets.md). Keep a node to 16 partners, ration repairs by their receivers, and bound the controller's searches.
 - [Stand-ins](stand-ins.md). Replace a silent replica after two seconds, and give it its seat back if it returns.
 - [A thousand mock nodes](thousand-nodes.md). Share listings at the front, compress reports, and do the work that grows with the fleet less often.
+- [A thousand real nodes](thousand-real-nodes.md). With 10,000 small services, through a lost rack and a drain.
+- [Twelve machines, against release 0.3](twelve-machines.md). Moves and rounds on uneven hosts.
+- [A rack of five at peak](rack-at-peak.md). Whether its loss sets off a cascade.
 - [Pending services, and recovery by a successor](successors.md). Run nothing until there are copies, and recover under a new id once a fence has saved the suspension.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Logs, lasting events and viewers](seeing.md). Every replica writes to its journal, the controller stores events in etcd, and a viewer gets a list of calls.
@@ -628,6 +631,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
 - [A write of over 256 kB could be torn](bug-torn-long-writes.md).
 - [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).
+- [A handover was ordered again every second](bug-handover-loop.md).
 - [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [Corners of locks, private mappings, inotify and `SIGIO` differed from Linux](bug-corners-of-memory.md).
 - [A test of a restore counted faults that came from later cuts](bug-counted-adoptions.md).

@@ -62,7 +62,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     };
     let state_version = fleet.state_version();
     for (service, health) in &mut cases {
-        record_progress(fleet, service, health);
+        record_progress(fleet, timers, service, health);
         pass.planner.review_stand_in(timers, service, health);
         if service.placement.state_version < state_version {
             service.to_mut().placement.state_version = state_version;
@@ -168,15 +168,19 @@ fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use
 }
 
 /// Takes note of what the service's primary has finished.
-fn record_progress(fleet: &Fleet, service: &mut Cow<Service>, health: &Health) {
+fn record_progress(fleet: &Fleet, timers: &Timers, service: &mut Cow<Service>, health: &Health) {
     if service.started && service.placement.hand_to.is_none() && service.placement.leaving.is_empty() {
         return;
     }
     let service = service.to_mut();
     service.started |= health.is_serving();
+    let has_fled = timers.has_fled_from_heir(service.id);
     let (placement, absent) = (&mut service.placement, service.stand_in.map(|it| it.absent));
     placement.hand_to.take_if(|heir| {
-        health.primary() == Some(*heir) || !fleet.is_alive(*heir) || fleet.maintained.contains_key(heir)
+        health.primary() == Some(*heir)
+            || has_fled
+            || !fleet.is_alive(*heir)
+            || fleet.maintained.contains_key(heir)
     });
     let seated = seated_members(&placement.members, health);
     if all_are_current(&seated, health) && health.have_all_moved(&seated, placement.generation) {

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use model::{Flight, Term};
 use wire::{NodeId, ServiceId};
 
 use super::countdowns::Countdowns;
 use crate::fleet::Fleet;
+use crate::health::Health;
 
 /// A node that was lost this many times or more waits the longest before it is trusted again.
 const MAX_DOUBLINGS: u32 = 6;
@@ -60,11 +62,19 @@ pub struct Timers {
     nodes: BTreeMap<NodeId, NodePeriod>,
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
     /// Each service's last known primary, which it keeps through an election.
-    primaries: BTreeMap<ServiceId, NodeId>,
-    /// To whom each service is to be handed over, and since when.
-    heirs: BTreeMap<ServiceId, (NodeId, Instant)>,
+    primaries: BTreeMap<ServiceId, (NodeId, Term)>,
+    heirs: BTreeMap<ServiceId, Heir>,
     silences: BTreeMap<NodeId, Silences>,
     pub countdowns: Countdowns,
+}
+
+/// To whom a service is to be handed over.
+#[derive(Clone, Copy, Debug)]
+struct Heir {
+    node: NodeId,
+    since: Instant,
+    /// Whether the service has been there since, and has left for that machine's slowness.
+    has_fled: bool,
 }
 
 /// The times that a node has been missed by its peers, since it was last given up.
@@ -162,23 +172,12 @@ impl Timers {
         for service in fleet.services.values() {
             let health = fleet.health(service);
             silent.extend(health.absentees());
-            if let Some(heir) = service.placement.hand_to {
-                let same = earlier_heirs.get(&service.id).filter(|(earlier, _)| *earlier == heir);
-                self.heirs.insert(service.id, same.copied().unwrap_or((heir, now)));
+            if let Some(node) = service.placement.hand_to {
+                let same = earlier_heirs.get(&service.id).filter(|earlier| earlier.node == node);
+                self.heirs
+                    .insert(service.id, same.copied().unwrap_or(Heir { node, since: now, has_fled: false }));
             }
-            if let Some(primary) = health.primary()
-                && let Some(last) = self.primaries.insert(service.id, primary)
-                && last != primary
-                && (!health.was_handed_over() || health.flight().is_some())
-            {
-                let is_anew = health.flight().is_some() && self.may_lead(last);
-                self.nodes.entry(last).and_modify(|period| {
-                    (period.deposed, period.flights) = (Some(now), period.flights + u32::from(is_anew));
-                });
-                for end in [last, primary].into_iter().filter(|_| health.flight().is_some()) {
-                    self.nodes.entry(end).and_modify(|period| period.last_flight = Some(now));
-                }
-            }
+            self.note_primary(service.id, &health);
             for member in service.placement.members.into_iter().chain(service.stand_in.map(|it| it.absent)) {
                 let progressing =
                     health.member(member).is_some_and(|it| it.current || it.copied_percent.is_some());
@@ -193,6 +192,27 @@ impl Timers {
             }
         }
         self.note_silences(&silent);
+    }
+
+    /// A primary may come and go between two reports. Then only its successor's word tells of it.
+    fn note_primary(&mut self, service: ServiceId, health: &Health) {
+        let Some(reign @ (primary, _)) = health.primary().map(|node| (node, health.term())) else { return };
+        let Some((last, _)) = self.primaries.insert(service, reign).filter(|last| *last != reign) else {
+            return;
+        };
+        let now = self.now;
+        if let Some(Flight { from, .. }) = health.flight() {
+            let is_anew = self.may_lead(from);
+            self.nodes.entry(from).and_modify(|period| {
+                (period.deposed, period.flights) = (Some(now), period.flights + u32::from(is_anew));
+            });
+            for end in [from, primary] {
+                self.nodes.entry(end).and_modify(|period| period.last_flight = Some(now));
+            }
+            self.heirs.entry(service).and_modify(|heir| heir.has_fled |= heir.node == from);
+        } else if last != primary && !health.was_handed_over() {
+            self.nodes.entry(last).and_modify(|period| period.deposed = Some(now));
+        }
     }
 
     fn note_silences(&mut self, silent: &BTreeSet<NodeId>) {
@@ -236,11 +256,15 @@ impl Timers {
     }
 
     pub(super) fn last_primary(&self, service: ServiceId) -> Option<NodeId> {
-        self.primaries.get(&service).copied()
+        self.primaries.get(&service).map(|(node, _)| *node)
     }
 
     pub(super) fn is_handover_overdue(&self, service: ServiceId) -> bool {
-        self.heirs.get(&service).is_some_and(|(_, since)| self.now - *since >= self.timeouts.handover)
+        self.heirs.get(&service).is_some_and(|heir| self.now - heir.since >= self.timeouts.handover)
+    }
+
+    pub(super) fn has_fled_from_heir(&self, service: ServiceId) -> bool {
+        self.heirs.get(&service).is_some_and(|heir| heir.has_fled)
     }
 
     /// Whether it is time to give up on a service's replica on `node`.

@@ -438,6 +438,27 @@ fn nodes_that_are_at_ease_keep_the_primaries_that_have_fled_to_them_for_an_hour(
 }
 
 #[test]
+fn a_handover_is_not_ordered_again_when_the_primary_has_fled_from_its_heir_between_two_reports() {
+    let mut world = World::new(3, 3).with_services(1);
+    world.pass(60);
+    let id = ServiceId(0);
+    let primary = world.fleet.health(&world.fleet.services[&id]).primary().unwrap();
+    let heir = world.members().into_iter().find(|it| *it != primary).unwrap();
+    let flee = |world: &mut World| {
+        for report in world.fleet.reports.values_mut().flat_map(|reports| reports.values_mut()) {
+            report.replica.term.0 += 2;
+            report.replica.flight = Some(model::Flight { from: heir, lack: model::Lack::Link });
+        }
+        Vec::from_iter(world.decide().iter().map(|it| it.placement.hand_to))
+    };
+    flee(&mut world);
+    world.fleet.services.get_mut(&id).unwrap().placement.hand_to = Some(heir);
+    assert!(world.decide().is_empty(), "an earlier flight says nothing of this handover");
+    assert_eq!(flee(&mut world), [None]);
+    assert!(!world.timers.may_lead(heir));
+}
+
+#[test]
 fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn() {
     let mut world = World::new(8, 8).with_services(128);
     world.pass(60);
