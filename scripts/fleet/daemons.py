@@ -162,6 +162,7 @@ def ask(plan, what):
 
 
 def events_since(plan, since):
+    """Control keeps only the last 20,000."""
     lines = plan.order("events", "--json", "--since", f"{round(time.time() - since) + 1}s").splitlines()
     return [json.loads(line) for line in lines]
 

@@ -57,6 +57,8 @@ def describe(hardware, records):
         describe_usage(who, hardware.machines(who), began, ended)
     if operator:
         print(f"  events: {kinds(operator['events'])}")
+        calm = [it for it in operator["events"] if began <= it["time"] / 1000 < ended]
+        print(f"    of those, in {ended - began:.0f} s with no fault: {kinds(calm)}")
         describe_stalls(records, operator)
     if drain := operator.get("drain"):
         outcome = f"took {drain['ended'] - drain['began']:.0f} s" if "ended" in drain else "FAILED"
@@ -90,8 +92,8 @@ def describe_loss(hardware, services, operator, lost):
         newcomers = set(after[name]["members"]) - set(before[name]["members"])
         received.update({hardware.host_of(node): before[name]["memory"] for node in newcomers})
         repairs[name] = {"done": seconds, "bytes": before[name]["memory"], "nodes": sorted(newcomers)}
-    moves = [it["time"] / 1000 - struck for it in operator["events"] if it["kind"] == "moving"]
-    first_move = min((it for it in moves if it > 0), default=0)
+    moves = (look for look in operator["status"] if any(lost.keys() & it["leaving"] for it in look["services"]))
+    first_move = next(moves, operator["status"][-1])["time"] - struck
     print(f"  {outcome} after {protected - struck:.0f} s; the first move came after {first_move:.0f} s")
     most = max(received.values(), default=0)
     print(f"  {received.total() / 1e9:.1f} GB copied")
