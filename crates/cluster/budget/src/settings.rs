@@ -246,12 +246,22 @@ pub mod copies {
     pub const FREE_BYTES: usize = 4 << 20;
     /// A favoured copy goes on this long before its booking is over, so that it has booked again by then.
     pub const LEAD: Duration = ms(2);
+    /// So much of the budget that has gone unused may be made up for, as after a wait for a core or the other end.
+    pub const CREDIT: Duration = ms(40);
     /// Any other copy sends a chunk this often, to stay alive.
     pub const LONGEST_WAIT: Duration = ms(1000);
     /// A chunk takes at least this many times as long as its thread has waited for a core.
     pub const QUEUE_FACTOR: u32 = 4;
     /// That slows a node's copies to no less than this many bytes a second, for about an eighth of a core.
     pub const LEAST_RATE: f64 = 64e6;
+    /// The same for the repair of a lost copy, for a third of a core. A fleet whose racks are far apart has a lower budget.
+    pub const LEAST_REPAIR_RATE: f64 = 160e6;
+    /// A whole copy goes to the other source if that has this much less to send.
+    pub const LESS_BUSY_BY: Duration = ms(1500);
+    /// Any replica can write what its node has promised to send, so no more than this is believed.
+    pub const LONGEST_PROMISE: Duration = ms(600_000);
+    /// A copy's connection is judged after each such time.
+    pub const TRIAL: Duration = ms(400);
     /// A program that would outrun a copy may fill what is left of the log in no less than this time.
     pub const LOG_LASTS: Duration = ms(4000);
     /// It keeps this many bytes a second, well above a busy server's, until it has outrun one.

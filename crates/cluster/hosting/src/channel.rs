@@ -174,6 +174,8 @@ pub struct Copying {
     pub receiving: bool,
     /// How many current copies the service has meanwhile, counted so that a bare majority of any group is two.
     pub copies: u8,
+    /// The size of the largest whole copy, or 0.
+    pub bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

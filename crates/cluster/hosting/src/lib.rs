@@ -15,6 +15,7 @@ pub mod frames;
 mod logging;
 pub mod marker;
 pub mod points;
+pub mod reordering;
 pub mod run_queue;
 pub mod second_chance;
 mod shared_memory;

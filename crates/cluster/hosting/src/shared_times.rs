@@ -21,6 +21,7 @@ struct Times {
     loads_booked_until: AtomicU64,
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
+    copies_promised_until: AtomicU64,
     idle_percent: AtomicU64,
     stolen_percent: AtomicU64,
     still_percent: AtomicU64,
@@ -82,6 +83,11 @@ impl SharedTimes {
     /// Of the budget for rebuilds: for sending, and for receiving.
     pub fn copies_booked_until(self) -> [SharedInstant; 2] {
         self.times.copies_booked_until.each_ref().map(|nanos| SharedInstant { nanos, boot: self.boot })
+    }
+
+    /// When that budget will have sent the whole copies that are under way.
+    pub fn copies_promised_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.copies_promised_until, boot: self.boot }
     }
 
     /// The part of their time in which the machine's cores have lately had nothing to do.

@@ -14,7 +14,7 @@ use hosting::folder;
 use hosting::marker::MarkerFile;
 use hosting::second_chance::{self, SecondChance};
 use hosting::trace::{Event, Trace};
-use image::store::{self, Loaded, Loader, Need, Recovered, Store, StoreError, Ticket};
+use image::store::{self, Loaded, Loader, Need, Recovered, Store, StoreError, Ticket, Urgency};
 use image::{BlobStore, Image};
 use mio::Waker;
 use model::{Assignment, RecordState};
@@ -185,8 +185,8 @@ impl Disk {
         self.store.has_room_for_imported()
     }
 
-    pub fn install_gently(&self, gently: bool) {
-        self.store.install_gently(gently);
+    pub fn set_urgency(&self, urgency: Urgency) {
+        self.store.set_urgency(urgency);
     }
 
     /// `rank` is this replica's place in an order that all agree on.

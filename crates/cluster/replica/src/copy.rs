@@ -14,6 +14,8 @@ use crate::{Action, Mark, Position, Replica};
 #[derive(Clone, Copy)]
 pub(crate) struct Copying {
     source: NodeId,
+    /// The primary while the source is a backup, and the other way round. It is the source if there is no choice.
+    other: NodeId,
     whole: bool,
 }
 
@@ -41,12 +43,26 @@ impl Replica {
         let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
         let source = if avoid { from.node } else { source };
         local.settle(false);
-        local.copying = Some(Copying { source, whole });
+        local.copying = Some(Copying { source, other: from.node, whole });
         local.actions.push_back(Action::Copy { source, whole });
         if sabotage::is(Bug::PromoteHalfCopied) {
             let pretence = Summary { position: base, ..local.settled.clone() };
             self.on_copied(&pretence.to_mark());
         }
+    }
+
+    /// Whether the copy that is under way could come from another replica.
+    pub fn has_other_source(&self) -> bool {
+        self.local.copying.is_some_and(|it| it.other != it.source && !self.local.suspects(it.other))
+    }
+
+    pub(crate) fn on_copy_declined(&mut self) {
+        let has_other_source = self.has_other_source();
+        let Some(Copying { source, other, whole }) = &mut self.local.copying else { return };
+        if has_other_source {
+            std::mem::swap(source, other);
+        }
+        self.local.actions.push_back(Action::Copy { source: *source, whole: *whole });
     }
 
     /// Whether the copy that is under way is of any use if it stands for `mark`. Its source may have lost or rolled

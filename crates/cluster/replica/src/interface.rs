@@ -180,6 +180,8 @@ pub enum Input {
     Copied(Mark),
     /// It failed, and the image is as it was.
     CopyFailed,
+    /// Its source is busy, and has sent nothing. [`Action::Copy`] follows, with the other source if there is one.
+    CopyDeclined,
 }
 
 /// Each must be carried out, or at least begun, before the next.

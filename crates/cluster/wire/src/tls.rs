@@ -365,16 +365,31 @@ impl Connection {
         Ok(())
     }
 
+    /// For a thread of its own, before anything has been asked: waits until the peer has been admitted.
+    pub fn greet_blocking(&mut self, patience: Duration) -> Result<Protocol, Error> {
+        loop {
+            match (self.receive()?, self.protocol) {
+                (Some(_), _) => return Err(Error::Garbled),
+                (None, Some(protocol)) => return Ok(protocol),
+                (None, None) => self.flush_and_wait(patience)?,
+            }
+        }
+    }
+
     /// For a thread of its own: sends what is queued, and waits for a frame. Fails after `patience` of silence.
     pub fn receive_blocking(&mut self, patience: Duration) -> Result<Bytes, Error> {
         loop {
             if let Some(frame) = self.receive()? {
                 return Ok(frame);
             }
-            self.flush()?;
-            let writing = if self.is_blocked() { PollFlags::OUT } else { PollFlags::empty() };
-            self.wait(PollFlags::IN | writing, patience)?;
+            self.flush_and_wait(patience)?;
         }
+    }
+
+    fn flush_and_wait(&mut self, patience: Duration) -> Result<(), Error> {
+        self.flush()?;
+        let writing = if self.is_blocked() { PollFlags::OUT } else { PollFlags::empty() };
+        Ok(self.wait(PollFlags::IN | writing, patience)?)
     }
 
     /// For a thread of its own, once the peer is known: waits until the socket has taken everything.

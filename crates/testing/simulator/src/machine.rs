@@ -328,6 +328,13 @@ impl World {
                 }
             }
             Happening::Loading { image, steps } => return self.go_on_loading(index, image, steps),
+            // Which sources are busy is left to the copies' numbers, so that seeds keep their course where they can.
+            Happening::Export { copy, .. }
+                if copy % 3 == 0 && process.copy == Some(copy) && process.replica.has_other_source() =>
+            {
+                process.copy = None;
+                process.replica.handle(now, Input::CopyDeclined);
+            }
             Happening::Export { copy, source, whole } => self.export(index, copy, source, whole),
             // No error ends a copy whose packets vanish.
             Happening::Imported { copy, .. }

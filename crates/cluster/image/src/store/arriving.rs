@@ -24,6 +24,18 @@ const MOST_WAITING: u64 = 32 << 20;
 /// Its source would soon give up. The copy is worth more in memory than on a disk that hangs.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
+/// How badly a service needs a copy, and so how far that gives way to other services.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Urgency {
+    /// It has all its copies meanwhile, as in a drain.
+    Protected,
+    /// It lacks one. The copy is as gentle as its budget allows.
+    Exposed,
+    /// Clients may be waiting.
+    #[default]
+    Awaited,
+}
+
 enum Piece {
     Chunk(Bytes),
     /// The chunks so far have brought the image to this state.
@@ -89,10 +101,11 @@ pub struct Saver {
 }
 
 impl Saver {
+    /// `pace` is told how many bytes wait.
     pub fn start(
         disk: Arc<Disk>,
         outlet: Outlet,
-        pace: impl Fn() -> Pace + Send + 'static,
+        pace: impl Fn(u64) -> Pace + Send + 'static,
     ) -> io::Result<Self> {
         let flow = Arc::clone(&outlet.flow);
         let thread = std::thread::Builder::new().name("store-copy".into()).spawn(move || {
@@ -116,8 +129,11 @@ impl Saver {
 }
 
 impl Outlet {
-    fn save(&self, disk: &Arc<Disk>, pace: impl Fn() -> Pace) -> io::Result<Option<Chain>> {
-        let pace = |_| if self.flow.is_over.load(Ordering::SeqCst) { Pace::Abandon } else { pace() };
+    fn save(&self, disk: &Arc<Disk>, pace: impl Fn(u64) -> Pace) -> io::Result<Option<Chain>> {
+        let pace = |_| match self.flow.is_over.load(Ordering::SeqCst) {
+            true => Pace::Abandon,
+            false => pace(self.flow.waiting.load(Ordering::SeqCst)),
+        };
         let (link, mut out) = (Link::first_of_new_series(), Output::new(disk.create(SPARE)?, DiskFile::save));
         let mut goes_on = out.push(&link.seal(&Header::default(), true), pace)?;
         let mut has_all = false;

@@ -27,6 +27,8 @@ const WORTH_A_SPARE: u64 = 16 << 20;
 pub enum Pace {
     Wait,
     Gentle,
+    /// Gently, but so many bytes wait that it takes larger steps. With very many it takes no rest either.
+    Behind(u64),
     Hurried,
     /// The log can't go on until it is written, and a failover may be waiting for that.
     Awaited,
@@ -85,6 +87,11 @@ pub fn write(
     Ok(Some(Chain { last: link, bytes, reaches: unsaved.reaches }))
 }
 
+/// The step with this backlog. It settles at the smallest that keeps up, however long the disk takes over a flush.
+fn catching_up(backlog: u64) -> usize {
+    (backlog as usize / 4).clamp(GENTLE_STEP, HURRIED_STEP) / BLOCK * BLOCK
+}
+
 /// Whether the checkpoint after these two is likely to be written over the spare file.
 pub fn is_spare_of_use(before: Option<Chain>, last: Chain) -> bool {
     before.is_some_and(|before| before.last.is_whole()) && last.last.is_whole() && last.bytes >= WORTH_A_SPARE
@@ -120,6 +127,11 @@ impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
             match pace(self.offset) {
                 Pace::Wait => std::thread::sleep(PAUSE),
                 Pace::Gentle => gently(|| self.flush(GENTLE_STEP))?,
+                Pace::Behind(bytes) => match catching_up(bytes) {
+                    step if self.waiting() < step => break,
+                    HURRIED_STEP => self.flush(HURRIED_STEP)?,
+                    step => gently(|| self.flush(step))?,
+                },
                 Pace::Hurried if self.waiting() >= HURRIED_STEP => self.flush(HURRIED_STEP)?,
                 Pace::Awaited if self.waiting() >= AWAITED_STEP => self.flush(AWAITED_STEP)?,
                 Pace::Hurried | Pace::Awaited => break,

@@ -44,6 +44,7 @@ use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 use self::arriving::Inlet;
+pub use self::arriving::Urgency;
 use self::batch::Record;
 use self::chain::Chain;
 pub use self::chain::may_have_checkpoint;
@@ -222,13 +223,17 @@ struct Progress {
     /// The same for its small batches alone.
     least_flush: AtomicU64,
     checkpointing: AtomicBool,
-    installs_gently: AtomicBool,
+    urgency: Mutex<Urgency>,
     awaits_vote: AtomicBool,
     awaits_blob: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
 }
 
 impl Progress {
+    fn urgency(&self) -> Urgency {
+        *self.urgency.lock().expect("nothing panics with this lock")
+    }
+
     fn forgone(&self) -> MutexGuard<'_, HashSet<ContentHash>> {
         self.forgone.lock().expect("nothing panics with this lock")
     }
@@ -615,9 +620,9 @@ impl Store {
         self.lull_in_growth = Lull::new(FILL_STEP);
     }
 
-    /// Whether a whole image that is installed, or is being, should leave the disk to other stores' logs.
-    pub fn install_gently(&self, gently: bool) {
-        self.progress.installs_gently.store(gently, Ordering::Relaxed);
+    /// How far a whole image that is installed, or is being, should leave the disk to other stores' logs.
+    pub fn set_urgency(&self, urgency: Urgency) {
+        *self.progress.urgency.lock().expect("nothing panics with this lock") = urgency;
     }
 
     /// Whether a vote waits behind the backlog, whose own syncs are then of use to nobody.

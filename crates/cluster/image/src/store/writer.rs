@@ -17,7 +17,7 @@ use super::chain::{Chain, Header};
 use super::checkpoint::{self, Basis, Pace};
 use super::disk::Disk;
 use super::log::Log;
-use super::{LONG_LOG, Mark, Progress, Ticket};
+use super::{LONG_LOG, Mark, Progress, Ticket, Urgency};
 use crate::BlobStore;
 use crate::image::Unsaved;
 
@@ -400,13 +400,18 @@ impl Writer {
     fn save_copy(&mut self, outlet: Outlet) -> io::Result<()> {
         self.abandon_checkpoint()?;
         self.copy.take().into_iter().for_each(Saver::abandon);
-        self.copy = Saver::start(Arc::clone(&self.disk), outlet, self.pace_of_install()).ok();
+        let (progress, otherwise) = (Arc::clone(&self.progress), self.pace_of_install());
+        let pace = move |waiting| match progress.urgency() {
+            Urgency::Exposed => Pace::Behind(waiting),
+            _ => otherwise(),
+        };
+        self.copy = Saver::start(Arc::clone(&self.disk), outlet, pace).ok();
         Ok(())
     }
 
     fn pace_of_install(&self) -> impl Fn() -> Pace + use<> {
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
-        move || match progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR {
+        move || match progress.urgency() != Urgency::Awaited && began.elapsed() < GENTLE_FOR {
             true => Pace::Gentle,
             false => Pace::Awaited,
         }

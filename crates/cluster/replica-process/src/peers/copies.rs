@@ -4,17 +4,18 @@
 //! budget. So a live epoch never queues behind a copy.
 //!
 //! The receiver dials and sends a [`CopyRequest`]. The source answers with an [`Offer`], and then the chunks.
-//! If the dial shows that the source is far away, an increment takes [another way](super::far_copies).
+//! A busy source may [decline](super::sources). If the connection turns out to [crawl](super::dial), the copy
+//! takes [another way](super::far_copies).
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use budget::settings::link::FAR;
 use bytes::Bytes;
 use hosting::channel::Copying;
-use hosting::shared_times::SharedTimes;
+use hosting::shared_times::{SharedInstant, SharedTimes};
 use hosting::uplink::{Turns, Uplink};
+use image::store::Urgency;
 use image::{Export, Image, ResumePoint};
 use mio::Waker;
 use model::NodeAddress;
@@ -24,8 +25,10 @@ use state::ContentHash;
 use wire::tls::{Connection, Route};
 use wire::{Credentials, NodeId, ServiceId};
 
+use super::dial::{self, Diversion, Piece};
 use super::far_copies::{Incoming, Outgoing, Step, Transfer};
-use super::links::{Header, Links};
+use super::links::Links;
+use super::sources::Promise;
 use super::throttle::{Allowance, Throttle};
 use crate::disk::Disk;
 
@@ -33,6 +36,8 @@ use crate::disk::Disk;
 pub(super) const COPY_TIMEOUT: Duration = Duration::from_secs(20);
 const CHUNKS_AHEAD: usize = 8;
 const NICENESS: i32 = 10;
+/// A copy that changes its way before this percentage starts over: only a whole one is saved as it arrives.
+const WORTH_RESUMING: u8 = 25;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyRequest {
@@ -50,29 +55,16 @@ pub struct Offer {
     bytes: u64,
 }
 
-enum Piece {
-    Frame(Bytes),
-    /// The connection has been given up, and this should be asked over the link.
-    Far(CopyRequest),
-}
-
 enum Way {
     Connection(mpsc::Receiver<Result<Piece>>),
     Link(Incoming),
 }
 
 impl Way {
-    fn next_frame(&mut self, source: NodeId, links: &mut Links) -> Result<Option<Bytes>> {
+    fn next(&mut self, links: &mut Links) -> Result<Option<Piece>> {
         match self {
-            Self::Link(incoming) => incoming.next(links),
-            Self::Connection(pieces) => match pieces.try_recv().ok().transpose()? {
-                None => Ok(None),
-                Some(Piece::Frame(frame)) => Ok(Some(frame)),
-                Some(Piece::Far(request)) => {
-                    *self = Self::Link(Incoming::request(links, source, request)?);
-                    Ok(None)
-                }
-            },
+            Self::Link(incoming) => Ok(incoming.next(links)?.map(Piece::Frame)),
+            Self::Connection(pieces) => pieces.try_recv().ok().transpose(),
         }
     }
 }
@@ -80,6 +72,7 @@ impl Way {
 /// A copy on its way in. Dropping it ends its thread.
 pub(super) struct Import {
     pub source: NodeId,
+    since: u64,
     way: Way,
     offer: Option<Offer>,
     pub received: u64,
@@ -104,10 +97,12 @@ impl Import {
     ) -> Result<Progress> {
         self.is_busy = false;
         ensure!(!self.blobs_lost, "its base files could not be fetched");
-        if self.offer.is_none()
-            && let Some(offer) = self.way.next_frame(self.source, links)?
-        {
-            self.offer = Some(postcard::from_bytes(&offer)?);
+        if self.offer.is_none() {
+            match self.way.next(links)? {
+                None => {}
+                Some(Piece::Frame(offer)) => self.offer = Some(postcard::from_bytes(&offer)?),
+                Some(Piece::Diverted(diversion)) => return Ok(Progress::Diverted(diversion)),
+            }
         }
         ensure!(self.offer.as_ref().is_none_or(|offer| is_of_use(&offer.mark)), "its source has gone back");
         let Some(offer) = self.offer.as_mut().filter(|offer| has_blobs(&offer.blobs)) else {
@@ -117,8 +112,10 @@ impl Import {
         if image.is_backlogged() || !disk.has_room_for_imported() {
             return Ok(Progress::Waiting);
         }
-        let Some(chunk) = self.way.next_frame(self.source, links)? else {
-            return Ok(Progress::Waiting);
+        let chunk = match self.way.next(links)? {
+            None => return Ok(Progress::Waiting),
+            Some(Piece::Frame(chunk)) => chunk,
+            Some(Piece::Diverted(diversion)) => return Ok(Progress::Diverted(diversion)),
         };
         self.is_busy = true;
         self.received += chunk.len() as u64;
@@ -126,8 +123,17 @@ impl Import {
         disk.save_imported(chunk, offer.bytes, image);
         Ok(match reached {
             Some(_) => Progress::Whole(offer.mark.clone()),
-            None => Progress::Percent((self.received * 100 / offer.bytes.max(1)).min(99) as u8),
+            None => Progress::Percent(self.percent()),
         })
+    }
+
+    fn percent(&self) -> u8 {
+        self.offer.as_ref().map_or(0, |offer| (self.received * 100 / offer.bytes.max(1)).min(99) as u8)
+    }
+
+    /// Of a whole copy, once it is known.
+    fn size(&self) -> u64 {
+        self.offer.as_ref().filter(|_| self.since == 0).map_or(0, |offer| offer.bytes)
     }
 }
 
@@ -135,6 +141,7 @@ pub(super) enum Progress {
     Waiting,
     Percent(u8),
     Whole(Mark),
+    Diverted(Diversion),
 }
 
 /// Starts a replica's copies, in both directions.
@@ -145,6 +152,7 @@ pub(super) struct Copies {
     waker: Arc<Waker>,
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
+    promised_until: SharedInstant,
     pub import: Option<Import>,
     /// The mark of the last import that was ended with some of its chunks in the image.
     unfinished: Option<Mark>,
@@ -167,6 +175,7 @@ impl Copies {
             waker,
             sending,
             receiving,
+            promised_until: times.copies_promised_until(),
             import: None,
             unfinished: None,
             far_exports: Vec::new(),
@@ -174,10 +183,11 @@ impl Copies {
     }
 
     /// See [`Copying::copies`].
-    pub fn review(&self, copies: u8) -> Copying {
-        [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_can_wait(copies > 1));
+    pub fn review(&self, copies: u8, urgency: Urgency) -> Copying {
+        [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_urgency(urgency));
+        let bytes = self.sending.largest().max(self.import.as_ref().map_or(0, Import::size));
         let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
-        if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
+        if sending || receiving { Copying { sending, receiving, copies, bytes } } else { Copying::default() }
     }
 
     /// Whether the import should go on at once.
@@ -197,61 +207,102 @@ impl Copies {
         }
     }
 
-    pub fn request(&mut self, source: NodeAddress, since: u64, image: &Image) -> Result<()> {
-        let request = CopyRequest { since, resume: image.resume_point(since).zip(self.unfinished.clone()) };
-        let dialled = Instant::now();
-        let mut connection =
+    /// With `patience`, a source that has promised more than that may decline.
+    pub fn request(
+        &mut self,
+        source: NodeAddress,
+        (since, patience): (u64, Option<Duration>),
+        image: &Image,
+    ) -> Result<()> {
+        let (request, dialled) = (self.request_for(since, image), Instant::now());
+        let connection =
             Connection::connect(&self.credentials, source.address, source.node.into(), self.route)?;
-        connection.send(Header::Copy(request.clone()).encode());
         let (sender, pieces) = mpsc::sync_channel(CHUNKS_AHEAD);
-        let (mut throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
+        let (throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
         self.in_background(move || {
-            let mut piece = match connection.flush_blocking(COPY_TIMEOUT) {
-                Ok(()) if since > 0 && dialled.elapsed() >= FAR => Ok(Piece::Far(request)),
-                connected => {
-                    connected.and_then(|()| connection.receive_blocking(COPY_TIMEOUT)).map(Piece::Frame)
+            let pass_on = |piece| sender.send(piece).is_ok() && waker.wake().is_ok();
+            dial::receive((connection, dialled), (request, patience), throttle, pass_on);
+            Ok(())
+        })?;
+        self.begin(source.node, since, Way::Connection(pieces));
+        Ok(())
+    }
+
+    /// Gives up the import's connection, and asks its source again over their link.
+    pub fn turn_to_link(&mut self, image: &mut Image, links: &mut Links) -> Result<()> {
+        let Some(import) = &self.import else { return Ok(()) };
+        let (source, since, percent) = (import.source, import.since, import.percent());
+        let goes_on = since > 0 || percent >= WORTH_RESUMING || self.unfinished.is_some();
+        self.suspend_import(Some(image), links);
+        self.unfinished.take_if(|_| !goes_on);
+        let (mut throttle, waker) = (Throttle::new(self.receiving.clone(), since == 0), self.waker.clone());
+        let ((taken, sizes), (paid, receipts)) = (mpsc::channel(), mpsc::channel());
+        self.in_background(move || {
+            for size in sizes {
+                throttle.spend(size);
+                if paid.send(()).is_err() {
+                    break;
                 }
-            };
-            while let (true, Ok(())) =
-                (matches!(piece, Ok(Piece::Frame(_))), sender.send(piece.map_err(Into::into)))
-            {
                 waker.wake()?;
-                let chunk =
-                    connection.receive_blocking(COPY_TIMEOUT).inspect(|chunk| throttle.spend(chunk.len()));
-                piece = chunk.map(Piece::Frame);
             }
             Ok(())
         })?;
-        self.import = Some(Import {
-            source: source.node,
-            way: Way::Connection(pieces),
-            offer: None,
-            received: 0,
-            blobs_lost: false,
-            is_busy: false,
-        });
+        let incoming = Incoming::request(links, source, self.request_for(since, image), (taken, receipts))?;
+        self.begin(source, since, Way::Link(incoming));
         Ok(())
+    }
+
+    fn request_for(&self, since: u64, image: &Image) -> CopyRequest {
+        CopyRequest { since, resume: image.resume_point(since).zip(self.unfinished.clone()) }
+    }
+
+    fn begin(&mut self, source: NodeId, since: u64, way: Way) {
+        self.import =
+            Some(Import { source, since, way, offer: None, received: 0, blobs_lost: false, is_busy: false });
     }
 
     /// Sends the image's settled state, which `mark` stands for.
     pub fn serve(
         &self,
         mut connection: Box<Connection>,
-        request: CopyRequest,
+        (request, patience): (CopyRequest, Option<Duration>),
         image: &Image,
         mark: Mark,
     ) -> Result<()> {
+        let pay = self.take_on(&request, patience, image);
+        if patience.is_some() {
+            connection.send(postcard::to_stdvec(&pay.as_ref().err())?.into());
+        }
+        // A new connection's socket has room for that.
+        let Ok(mut pay) = pay else { return Ok(connection.flush()?) };
         let (offer, mut export) = prepare(&request, image, mark)?;
         connection.send(offer);
-        let (mut throttle, mut turns) =
-            (Throttle::new(self.sending.clone(), request.since == 0), Turns::new(self.uplink));
+        let mut turns = Turns::new(self.uplink);
         self.in_background(move || {
             for chunk in &mut export {
-                throttle.spend(chunk.len());
+                pay(chunk.len());
                 connection.send(chunk.into());
                 turns.flush_blocking(&mut connection, COPY_TIMEOUT)?;
             }
             Ok(export.finish()?)
+        })
+    }
+
+    /// Returns what waits until so many more bytes may be sent, or else for how long the budget is promised.
+    fn take_on(
+        &self,
+        request: &CopyRequest,
+        patience: Option<Duration>,
+        image: &Image,
+    ) -> Result<impl FnMut(usize) + use<>, Duration> {
+        let (sending, size) = (self.sending.clone(), if request.since == 0 { size_of(image) } else { 0 });
+        let mut promise =
+            Promise::make(self.promised_until, Instant::now(), sending.time_for(size), patience)?;
+        let mut throttle = Throttle::new(sending.clone(), request.since == 0);
+        sending.note_size(size);
+        Ok(move |bytes| {
+            throttle.spend(bytes);
+            promise.note_kept(sending.time_for(bytes as u64));
         })
     }
 
@@ -267,10 +318,11 @@ impl Copies {
         let (sender, frames) = mpsc::sync_channel(CHUNKS_AHEAD);
         self.far_exports.retain(|export| export.transfer.peer != transfer.peer);
         self.far_exports.push(Outgoing::new(transfer, frames));
-        let (mut throttle, waker) = (Throttle::new(self.sending.clone(), false), self.waker.clone());
+        let mut pay = self.take_on(&request, None, image).expect("it has no condition");
+        let waker = self.waker.clone();
         self.in_background(move || {
             for frame in std::iter::once(offer).chain(export.by_ref().map(Bytes::from)) {
-                throttle.spend(frame.len());
+                pay(frame.len());
                 sender.send(frame)?;
                 waker.wake()?;
             }
@@ -306,6 +358,10 @@ impl Copies {
     }
 }
 
+fn size_of(image: &Image) -> u64 {
+    image.touched_bytes() + image.file_bytes()
+}
+
 /// The encoded offer, and the chunks that follow it.
 fn prepare(request: &CopyRequest, image: &Image, mark: Mark) -> Result<(Bytes, Export)> {
     ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
@@ -315,6 +371,6 @@ fn prepare(request: &CopyRequest, image: &Image, mark: Mark) -> Result<(Bytes, E
     {
         export.resume(*point);
     }
-    let offer = Offer { mark, blobs: export.blobs(), bytes: image.touched_bytes() + image.file_bytes() };
+    let offer = Offer { mark, blobs: export.blobs(), bytes: size_of(image) };
     Ok((postcard::to_stdvec(&offer)?.into(), export))
 }

@@ -1,10 +1,10 @@
-//! An increment's way to a replica that is far from its source: the link that the two have already.
+//! A copy's way where [TCP would crawl](super::dial): the link that its two replicas have already.
 //!
-//! Clients may be waiting for such a copy, and a new TCP connection needs twenty round trips for what the link
+//! Clients may be waiting for an increment, and a new TCP connection needs twenty round trips for what the link
 //! carries in five. No epoch queues behind it, since a replica that copies is sent none.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -58,13 +58,20 @@ pub(super) struct Incoming {
     frames: VecDeque<Bytes>,
     has_ended: bool,
     heard_at: Instant,
+    /// Is given each frame's size, and answers when the node's budget has paid for it.
+    budget: (Sender<usize>, Receiver<()>),
 }
 
 impl Incoming {
-    pub fn request(links: &mut Links, source: NodeId, request: CopyRequest) -> Result<Self> {
+    pub fn request(
+        links: &mut Links,
+        source: NodeId,
+        request: CopyRequest,
+        budget: (Sender<usize>, Receiver<()>),
+    ) -> Result<Self> {
         let transfer = Transfer::new(links, source, rand::random())?;
         links.send(source, Header::FarCopy(transfer.id, Step::Request(request)));
-        Ok(Self { transfer, frames: VecDeque::new(), has_ended: false, heard_at: Instant::now() })
+        Ok(Self { transfer, frames: VecDeque::new(), has_ended: false, heard_at: Instant::now(), budget })
     }
 
     pub fn hear(&mut self, step: &Step, frame: Bytes) {
@@ -76,6 +83,9 @@ impl Incoming {
     }
 
     pub fn next(&mut self, links: &mut Links) -> Result<Option<Bytes>> {
+        for () in self.budget.1.try_iter() {
+            links.send(self.transfer.peer, Header::FarCopy(self.transfer.id, Step::Taken));
+        }
         let Some(frame) = self.frames.pop_front() else {
             ensure!(!self.has_ended, "its source has ended it");
             ensure!(self.transfer.has_link(links), "its link was lost");
@@ -83,7 +93,7 @@ impl Incoming {
             return Ok(None);
         };
         self.heard_at = Instant::now();
-        links.send(self.transfer.peer, Header::FarCopy(self.transfer.id, Step::Taken));
+        self.budget.0.send(frame.len())?;
         Ok(Some(frame))
     }
 }

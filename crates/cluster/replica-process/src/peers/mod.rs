@@ -2,10 +2,12 @@
 
 mod blobs;
 mod copies;
+mod dial;
 mod far_copies;
 mod large_files;
 mod late_tree;
 mod links;
+mod sources;
 mod throttle;
 
 use std::collections::BTreeSet;
@@ -17,6 +19,7 @@ use bytes::Bytes;
 use hosting::channel::{Channel, Copying, Notice, Verdict};
 use hosting::shared_times::SharedTimes;
 use hosting::trace::{Event, Trace};
+use image::store::Urgency;
 use image::{BlobStore, Image};
 use mio::{Registry, Waker};
 use model::{Counters, Placement};
@@ -28,12 +31,14 @@ use wire::tls::Connection;
 use self::blobs::{BlobGate, Failure};
 pub use self::copies::Offer;
 use self::copies::{Copies, CopyRequest, Progress};
+use self::dial::Diversion;
 use self::far_copies::{Step, Transfer};
 use self::large_files::LargeFiles;
 use self::late_tree::LateTree;
 pub use self::links::Header;
 use self::links::Links;
 pub(crate) use self::links::{Arrived, Own, Sockets};
+use self::sources::Search;
 use crate::disk::Disk;
 use crate::service::Service;
 use crate::timed_replica::TimedReplica;
@@ -51,6 +56,7 @@ pub(crate) struct Peers {
     copies: Copies,
     /// On the receiver of a copy: what it last said.
     told_percent: u8,
+    search: Search,
 }
 
 impl Peers {
@@ -70,6 +76,7 @@ impl Peers {
             copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker.clone()),
             links: Links::new(own, sockets, registry, waker)?,
             told_percent: 0,
+            search: Search::First,
         })
     }
 
@@ -199,18 +206,23 @@ impl Peers {
         self.copies.receiving.set_favoured(receiving);
     }
 
-    /// Returns what is being copied, and the service's [copies](Copying::copies) meanwhile.
-    pub fn review_copies(&self, status: &Status, majority: usize) -> (Copying, usize) {
+    /// Returns what is being copied, and how urgent that is.
+    pub fn review_copies(&self, status: &Status, majority: usize) -> (Copying, Urgency) {
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
             if status.role == Role::Primary { status.current_voters() } else { self.links.alive().count() };
         let copies = (copies + 2).saturating_sub(majority);
-        (self.copies.review(copies as u8), copies)
+        let urgency = match copies {
+            0 | 1 => Urgency::Awaited,
+            2 => Urgency::Exposed,
+            _ => Urgency::Protected,
+        };
+        (self.copies.review(copies as u8, urgency), urgency)
     }
 
     pub fn serve_copy(
         &self,
-        request: CopyRequest,
+        request: (CopyRequest, Option<Duration>),
         connection: Box<Connection>,
         replica: &Replica,
         image: Option<&Image>,
@@ -254,16 +266,24 @@ impl Peers {
         service: &mut Service,
         replica: &mut TimedReplica,
     ) {
-        self.abandon_import(service);
+        self.copies.suspend_import(service.image_mut(), &mut self.links);
         let since = if whole { 0 } else { service.image().index() };
         tracing::info!(%source, since, "copying");
         let address = self.links.address_of(source).context("its address is unknown");
-        if let Err(error) = address.and_then(|address| self.copies.request(address, since, service.image())) {
+        let patience = self.search.patience().filter(|_| since == 0 && replica.has_other_source());
+        let request = |address| self.copies.request(address, (since, patience), service.image());
+        if let Err(error) = address.and_then(request) {
             self.fail_import(&error, service, replica);
         }
     }
 
+    /// Whether the next import is the last one again, which its source has declined.
+    pub fn is_asking_again(&self) -> bool {
+        self.search != Search::First
+    }
+
     pub fn abandon_import(&mut self, service: &mut Service) {
+        self.search = Search::First;
         self.copies.suspend_import(service.image_mut(), &mut self.links);
     }
 
@@ -287,7 +307,7 @@ impl Peers {
         };
         let (source, received) = (import.source, import.received);
         let is_of_use = |mark: &_| replica.takes_copy(mark);
-        let progress = import.advance((image, disk), &mut self.links, is_of_use, |blobs| {
+        let progress = import.advance((&mut *image, disk), &mut self.links, is_of_use, |blobs| {
             self.blob_gate.has_all(source, blobs)
         });
         counters.copied_bytes += import.received - received;
@@ -304,8 +324,19 @@ impl Peers {
             Ok(Progress::Whole(mark)) => {
                 tracing::info!(index = mark.index, bytes = import.received, "copied");
                 trace.write(|| Event::Copied { term: mark.term, index: mark.index })?;
-                self.copies.import = None;
+                (self.copies.import, self.search) = (None, Search::First);
                 replica.tell(Input::Copied(mark));
+            }
+            Ok(Progress::Diverted(Diversion::Declined(wait))) => {
+                tracing::info!(%source, ?wait, "the source is busy");
+                (self.copies.import, self.search) = (None, self.search.after_decline(wait));
+                replica.tell(Input::CopyDeclined);
+            }
+            Ok(Progress::Diverted(Diversion::ToLink)) => {
+                tracing::info!(%source, "the copy goes over the link");
+                if let Err(error) = self.copies.turn_to_link(image, &mut self.links) {
+                    self.fail_import(&error, service, replica);
+                }
             }
             Err(error) => self.fail_import(&error, service, replica),
         }

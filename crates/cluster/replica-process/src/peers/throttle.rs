@@ -11,32 +11,56 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use budget::settings::copies::{FREE_BYTES, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK};
+use budget::settings::copies::{
+    CREDIT, FREE_BYTES, LEAD, LEAST_RATE, LEAST_REPAIR_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK,
+};
 use hosting::run_queue::RunQueue;
 use hosting::shared_times::SharedInstant;
+use image::store::Urgency;
 
 /// What a replica's copies in one direction may use.
 pub(super) struct Allowance {
     booked_until: SharedInstant,
     bytes_per_second: f64,
     is_favoured: AtomicBool,
-    /// Whether the service has two copies meanwhile, so that no client waits for this one.
-    can_wait: AtomicBool,
+    /// The bytes a second that a want of cores leaves it.
+    least_rate: AtomicU64,
     users: AtomicU64,
+    /// The size of the largest whole copy since it was last out of use.
+    largest: AtomicU64,
 }
 
 impl Allowance {
     pub fn new(booked_until: SharedInstant, bytes_per_second: u64) -> Self {
-        let (is_favoured, can_wait, users) = Default::default();
-        Self { booked_until, bytes_per_second: bytes_per_second.max(1) as f64, is_favoured, can_wait, users }
+        let ((is_favoured, users, largest), least_rate) = (Default::default(), u64::MAX.into());
+        let bytes_per_second = bytes_per_second.max(1) as f64;
+        Self { booked_until, bytes_per_second, is_favoured, least_rate, users, largest }
     }
 
     pub fn set_favoured(&self, is_favoured: bool) {
         self.is_favoured.store(is_favoured, Ordering::Relaxed);
     }
 
-    pub fn set_can_wait(&self, can_wait: bool) {
-        self.can_wait.store(can_wait, Ordering::Relaxed);
+    pub fn set_urgency(&self, urgency: Urgency) {
+        let least_rate = match urgency {
+            Urgency::Protected => LEAST_RATE,
+            Urgency::Exposed => LEAST_REPAIR_RATE,
+            Urgency::Awaited => f64::INFINITY,
+        };
+        self.least_rate.store(least_rate as u64, Ordering::Relaxed);
+    }
+
+    /// How long these take at the whole budget.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second)
+    }
+
+    pub fn note_size(&self, bytes: u64) {
+        self.largest.fetch_max(bytes, Ordering::Relaxed);
+    }
+
+    pub fn largest(&self) -> u64 {
+        if self.is_in_use() { self.largest.load(Ordering::Relaxed) } else { 0 }
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -53,11 +77,10 @@ impl Allowance {
 
     /// Books a chunk whose thread has waited `queued` for a core, and returns when the next may follow.
     fn book(&self, now: Instant, bytes: usize, queued: Duration) -> Instant {
-        let at_rate = |rate: f64| Duration::from_secs_f64(bytes as f64 / rate);
-        let queued = if self.can_wait.load(Ordering::Relaxed) { queued } else { Duration::ZERO };
-        let length = (queued * QUEUE_FACTOR).min(at_rate(LEAST_RATE)).max(at_rate(self.bytes_per_second));
+        let longest = Duration::from_secs_f64(bytes as f64 / self.least_rate.load(Ordering::Relaxed) as f64);
+        let length = (queued * QUEUE_FACTOR).min(longest).max(self.time_for(bytes as u64));
         // Any replica can write this time, so it is believed only so far.
-        self.booked_until.update(|booked| booked.clamp(now, now + LONGEST_WAIT) + length) - LEAD
+        self.booked_until.update(|booked| booked.clamp(now - CREDIT, now + LONGEST_WAIT) + length) - LEAD
     }
 }
 
@@ -73,7 +96,9 @@ pub(super) struct Throttle {
 
 impl Throttle {
     pub fn new(allowance: Arc<Allowance>, is_whole: bool) -> Self {
-        allowance.users.fetch_add(1, Ordering::Relaxed);
+        if allowance.users.fetch_add(1, Ordering::Relaxed) == 0 {
+            allowance.largest.store(0, Ordering::Relaxed);
+        }
         Self { allowance, free_bytes: FREE_BYTES, is_whole, run_queue: None }
     }
 
@@ -140,20 +165,33 @@ mod tests {
     #[test]
     fn a_copy_that_is_not_favoured_gets_just_what_the_favoured_ones_leave() {
         let [favoured, other] = chunks_with(Duration::ZERO);
-        assert!((1990..2010).contains(&favoured) && (1..4).contains(&other), "{favoured}, {other}");
+        assert!((2010..2050).contains(&favoured) && other < 30, "{favoured}, {other}");
         let [favoured, other] = chunks_with(4 * MS);
-        assert!(favoured == 500 && (1490..1510).contains(&other), "{favoured}, {other}");
+        assert!(favoured == 500 && (1530..1550).contains(&other), "{favoured}, {other}");
     }
 
     #[test]
-    fn a_copy_slows_while_cores_are_short_but_not_to_a_halt_nor_while_clients_wait_for_it() {
-        let booked = |can_wait, queued| {
+    fn a_copy_slows_while_cores_are_short_but_less_for_a_repair_and_not_while_clients_wait_for_it() {
+        let booked = |urgency, queued| {
             let ([copy, _], now) = (pair(), Instant::now());
-            copy.set_can_wait(can_wait);
-            copy.book(now, CHUNK, queued) + LEAD - now
+            copy.set_urgency(urgency);
+            copy.book(now, CHUNK, queued) + LEAD + CREDIT - now
         };
-        assert_eq!(booked(true, MS / 2), MS / 2 * QUEUE_FACTOR);
-        assert_eq!(booked(true, 1000 * MS), Duration::from_secs_f64(CHUNK as f64 / LEAST_RATE));
-        assert_eq!([booked(true, MS / 100), booked(false, 1000 * MS)], [MS; 2]);
+        let at = |rate| Duration::from_secs_f64(CHUNK as f64 / rate);
+        assert_eq!(booked(Urgency::Protected, MS / 2), MS / 2 * QUEUE_FACTOR);
+        assert_eq!(booked(Urgency::Protected, 1000 * MS), at(LEAST_RATE));
+        assert_eq!(booked(Urgency::Exposed, 1000 * MS), at(LEAST_REPAIR_RATE));
+        assert_eq!([booked(Urgency::Protected, MS / 100), booked(Urgency::Awaited, 1000 * MS)], [MS; 2]);
+    }
+
+    #[test]
+    fn a_copy_that_is_held_up_now_and_then_still_has_its_whole_budget() {
+        let ([copy, _], start) = (pair(), Instant::now());
+        let mut now = start;
+        for chunk in 1..=2000 {
+            let held_up = if chunk % 40 == 0 { 30 * MS } else { Duration::ZERO };
+            now = copy.book(now, CHUNK, Duration::ZERO).max(now) + held_up;
+        }
+        assert!((1950 * MS..2050 * MS).contains(&(now - start)), "{:?}", now - start);
     }
 }

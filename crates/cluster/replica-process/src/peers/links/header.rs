@@ -1,5 +1,7 @@
 //! What the frames on a link say, and what a replica is told of them.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytes::Bytes;
 use hosting::channel::Incarnation;
@@ -47,6 +49,9 @@ pub enum Header {
     Time(Moment, TimeOfDay),
     /// How many milliseconds the sender's disk now takes over a flush, or 0 if it isn't slow.
     SlowFlush(u16),
+    /// As `Copy`, unless the source has promised more than this of its budget. Its first frame says how much, or none.
+    /// Only since protocol 7.
+    CopyUnlessBusy(CopyRequest, Duration),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +84,6 @@ pub(crate) enum Arrived {
     Differs(NodeId, Region),
     Stock(NodeId, ContentHash),
     Stocked(NodeId, ContentHash, bool),
-    CopyRequest(CopyRequest, Box<Connection>),
+    CopyRequest(CopyRequest, Option<Duration>, Box<Connection>),
     FarCopy(NodeId, u64, Step, Bytes),
 }

@@ -41,6 +41,7 @@ use self::link::Link;
 use self::peer::Peer;
 use self::sockets::Side;
 pub(crate) use self::sockets::Sockets;
+use super::copies::CopyRequest;
 
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
@@ -413,8 +414,10 @@ impl Links {
         }
         match header {
             Header::Placement(placement) => arrived.push(Arrived::Placement(node, placement)),
-            Header::Copy(request) => arrived
-                .push(Arrived::CopyRequest(request, Box::new(handshake.into_connection(&self.registry)?))),
+            Header::Copy(request) => arrived.push(self.copy_request(request, None, handshake)?),
+            Header::CopyUnlessBusy(request, patience) => {
+                arrived.push(self.copy_request(request, Some(patience), handshake)?)
+            }
             Header::Link(greeting) => {
                 self.greet(&mut handshake, Side::Usual)?;
                 arrived.extend(self.link(now, node, &handshake, greeting, quic::Link::accept)?);
@@ -422,6 +425,15 @@ impl Links {
             _ => bail!("{node} did not greet"),
         }
         Ok(())
+    }
+
+    fn copy_request(
+        &self,
+        request: CopyRequest,
+        patience: Option<Duration>,
+        handshake: Handshake,
+    ) -> Result<Arrived> {
+        Ok(Arrived::CopyRequest(request, patience, Box::new(handshake.into_connection(&self.registry)?)))
     }
 
     fn hear_callee(

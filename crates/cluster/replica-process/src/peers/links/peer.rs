@@ -137,7 +137,9 @@ impl Peer {
                 (Header::Time(asked, time), _) => arrived.push(Arrived::Time(node, asked, time)),
                 (Header::SlowFlush(millis), _) => link.peers_flush = Duration::from_millis(millis.into()),
                 (Header::Heavy, _) => arrived.push(Arrived::Heavy),
-                (Header::Link(_) | Header::Copy(_), _) => bail!("{node} sent an opening frame on its link"),
+                (Header::Link(_) | Header::Copy(_) | Header::CopyUnlessBusy(..), _) => {
+                    bail!("{node} sent an opening frame on its link")
+                }
             }
         }
         if link.is_established() && link.overdue_at().is_none_or(|at| now < at) {
