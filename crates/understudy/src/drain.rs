@@ -60,7 +60,7 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
             fleet.draining.contains(&node),
             "{node} was undrained meanwhile: drain it again if that was a mistake"
         );
-        let left = fleet.replicas_on(node) as u64;
+        let left = fleet.replicas_on(node).max(fleet.kept_on(node).count().min(1)) as u64;
         if left == 0 {
             if fleet.disk_hangs(node) && fleet.is_alive(node) {
                 bar.suspend(|| {

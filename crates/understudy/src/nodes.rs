@@ -25,12 +25,12 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     }
     warn_if_partial(&survey);
     print_table(
-        ["NAME", "RACK", "STATE", "ADDRESS", "PRIMARIES", "REPLICAS", "MEMORY", "VERSION"],
+        ["NAME", "RACK", "STATE", "ADDRESS", "PRIMARIES", "REPLICAS", "MEMORY", "VERSION", "KEPT"],
         nodes.into_iter().map(row),
     )
 }
 
-fn row(node: NodeStatus) -> [String; 8] {
+fn row(node: NodeStatus) -> [String; 9] {
     let state = match node.maintenance {
         _ if node.lacks_etcd => format!("{} (no etcd)", node.state),
         Some(it) if it.is_cut_short => format!("{} (seats no longer kept)", node.state),
@@ -46,5 +46,6 @@ fn row(node: NodeStatus) -> [String; 8] {
         node.replicas.to_string(),
         format!("{} of {}", ByteSize(node.memory_used), ByteSize(node.memory_offered)),
         node.versions.to_string(),
+        if node.kept == 0 { "-".into() } else { format!("{} ({})", node.kept, ByteSize(node.kept_bytes)) },
     ]
 }

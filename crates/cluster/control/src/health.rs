@@ -429,7 +429,10 @@ impl<'a> Health<'a> {
             }
             let copied = self.member(node).and_then(|member| member.copied_percent);
             // A replica that is cut off, or that others refuse, knows nothing of the majority that goes on without it.
-            let is_belied = |reason: &&String| self.is_serving() && reason.starts_with("no majority");
+            let is_belied = |reason: &&String| {
+                self.is_serving()
+                    && ["no majority", "a primary is being elected"].iter().any(|it| reason.starts_with(it))
+            };
             match (copied, replica.holding.as_ref().filter(|it| !is_belied(it)), self.primary()) {
                 (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),
                 (_, Some(reason), _) => Some(reason.clone()),

@@ -322,6 +322,11 @@ pub struct NodeStatus {
     pub primaries: usize,
     /// Those that it holds or should hold, primaries included.
     pub replicas: usize,
+    /// The copies that it has given up and keeps for a while, and the bytes that they take on its disk.
+    #[serde(default)]
+    pub kept: usize,
+    #[serde(default)]
+    pub kept_bytes: u64,
     /// In bytes, as measured.
     pub memory_used: u64,
     pub memory_offered: u64,
@@ -340,8 +345,8 @@ impl NodeStatus {
             let (draining, maintenance) =
                 (fleet.draining.contains(&name), fleet.maintained.get(&name).copied());
             let cordoned = fleet.is_to_lead_nothing(name) || fleet.cordoned.contains(&name);
-            let lacks_etcd = fleet.lacking_etcd.contains(&name);
-            let state = match (reports.filter(|_| !lacks_etcd), draining, replicas) {
+            let (lacks_etcd, kept) = (fleet.lacking_etcd.contains(&name), fleet.kept_on(name).count());
+            let state = match (reports.filter(|_| !lacks_etcd), draining, replicas + kept) {
                 (None, ..) => NodeState::Down,
                 (_, false, _) if maintenance.is_some() => NodeState::Maintenance,
                 (_, false, _) if cordoned => NodeState::Cordoned,
@@ -363,6 +368,8 @@ impl NodeStatus {
                     .filter(|service| fleet.health(service).primary() == Some(name))
                     .count(),
                 replicas,
+                kept,
+                kept_bytes: fleet.kept_on(name).fold(0, u64::saturating_add),
                 memory_used: reports.into_iter().flatten().map(|(_, report)| report.memory).sum(),
                 memory_offered: node.memory,
                 versions: node.versions.clone(),

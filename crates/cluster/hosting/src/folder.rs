@@ -8,8 +8,10 @@
 //! served
 //! blobs/
 //! discarded/
+//! given-up/SERVICE_ID-SECONDS/
 //! kept/SERVICE_ID/
 //! replicas/SERVICE_ID/assignment
+//! replicas/SERVICE_ID/earlier/
 //! replicas/SERVICE_ID/import
 //! replicas/SERVICE_ID/store/
 //! system/
@@ -32,6 +34,8 @@ use wire::{NodeId, ServiceId};
 
 /// In a replica's folder: the snapshot that a new service is to go on from, until it is in the store.
 pub const IMPORT: &str = "import";
+/// In a new replica's folder: the store of a copy that its node had given up, until it has been read.
+pub const EARLIER: &str = "earlier";
 /// How the name of a snapshot begins until all of it has arrived.
 const SPOOL: &str = ".tmp";
 
@@ -92,6 +96,15 @@ impl Folder {
 
     /// Takes a replica's folder away at once, and frees its room by and by.
     pub fn discard(&self, service: ServiceId) -> io::Result<()> {
+        self.take_away(service, |folder| self.throw_away(folder))
+    }
+
+    /// Leaves nothing in `replicas`, if `clear` doesn't.
+    pub fn take_away(
+        &self,
+        service: ServiceId,
+        clear: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
         let folder = self.replica(service);
         for damaged in image::damaged_beside(&folder)? {
             crate::damage::throw_away(&damaged)?;
@@ -101,13 +114,22 @@ impl Folder {
         }
         // The assignment goes first, so that a crash here can't bring back half a replica.
         let _ = fs::remove_file(self.assignment(service));
-        let aside = self.discarded().join(format!("{service}-{:x}", rand::random::<u64>()));
+        clear(&folder)
+    }
+
+    /// Frees a folder's name at once, and its room by and by.
+    pub fn throw_away(&self, folder: &Path) -> io::Result<()> {
+        let aside = self.discarded().join(format!("{:x}", rand::random::<u64>()));
         // A full disk may have no room even for a new name.
-        match create_private(&self.discarded()).and_then(|()| fs::rename(&folder, &aside)) {
+        match create_private(&self.discarded()).and_then(|()| fs::rename(folder, &aside)) {
             Ok(()) => delete_later(aside),
-            Err(_) => image::store::delete_at_once(&folder)?,
+            Err(_) => image::store::delete_at_once(folder)?,
         }
         Ok(())
+    }
+
+    pub fn given_up(&self) -> PathBuf {
+        self.0.join("given-up")
     }
 
     /// Moves a replica's folder, with links to its `base_files`, to where only an operator removes it.

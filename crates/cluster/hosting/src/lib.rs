@@ -8,6 +8,7 @@ pub mod board;
 pub mod channel;
 mod config;
 pub mod damage;
+pub mod earlier;
 pub mod family;
 pub mod favour;
 pub mod folder;

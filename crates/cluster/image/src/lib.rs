@@ -51,7 +51,7 @@ pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_b
 pub use cores::{beside, on_cores, set_spare_cores, spare_cores, spawn_on_spare_cores};
 pub use epoch::{Encoding, blobs_needed, check_epoch};
 pub use error::{Error, is_unreadable};
-pub use export::Export;
+pub use export::{Export, is_last as is_last_chunk};
 pub use image::{Hold, Image, Layout, Region};
 pub use mending::{create_private, damaged_beside, finish_mending, mend_folder, name_before_mending};
 pub use page_diff::SharedPage;

@@ -32,8 +32,13 @@ impl ResumePoint {
         }
     }
 
+    /// The index since which a source must know what has changed, for this to save anything.
+    pub fn oldest(self) -> u64 {
+        self.oldest
+    }
+
     /// An increment can't take a page back to an earlier state.
-    pub(crate) fn leads_to(self, index: u64) -> bool {
+    pub fn leads_to(self, index: u64) -> bool {
         self.newest <= index
     }
 }

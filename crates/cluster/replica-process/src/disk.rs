@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
 use bytes::Bytes;
 use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, set_aside};
+use hosting::earlier::Earlier;
 use hosting::folder;
 use hosting::marker::MarkerFile;
 use hosting::second_chance::{self, SecondChance};
@@ -81,6 +82,7 @@ impl Disk {
         let for_store = waker.clone();
         let wake = move || drop(for_store.wake());
         second_chance::put_back(folder)?;
+        Earlier::left_over(folder).into_iter().for_each(Earlier::delete_later);
         let (mut store, Recovered { meta, mut image, mut mark, entries }) =
             match Store::open(folder, options.clone(), epoch_in, wake.clone()) {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
@@ -227,6 +229,11 @@ impl Disk {
     /// The replica has its vote again.
     pub fn repaired(&self) {
         damage::discard(&self.folder);
+        self.take_earlier().into_iter().for_each(Earlier::delete_later);
+    }
+
+    pub fn take_earlier(&self) -> Option<Earlier> {
+        Earlier::take(&self.folder)
     }
 
     /// If it `may_wait`, the sync may be finished on return, and nothing will wake the caller for that.

@@ -140,6 +140,19 @@ impl Mark {
         !may_have_parted(self.term, other.term)
     }
 
+    /// Whether an image of `later` is this one's and some epochs more, if both are of committed entries of one group.
+    pub fn leads_to(&self, later: &Self) -> bool {
+        self.shares_history_with(later) && self.term <= later.term && self.index <= later.index
+    }
+
+    /// Of the log that follows this mark on a disk: the entries that it shows to be committed, and where those end.
+    pub fn committed_part<'a>(&self, log: &'a [Entry]) -> (&'a [Entry], Self) {
+        let committed = log.iter().map(Entry::committed_before).max().unwrap_or(0);
+        let part = &log[..log.partition_point(|entry| entry.index <= committed)];
+        let (term, index) = part.last().map_or((self.term, self.index), |last| (last.term, last.index));
+        (part, Self { term, index, note: Vec::new() })
+    }
+
     /// For an image that comes from another group. Nobody holds its seats, so only
     /// [`Replica::create`](crate::Replica::create) can go on from it, in a term after `term`.
     pub fn of_import(index: u64, term: Term, nodes: impl Iterator<Item = wire::NodeId>) -> Self {

@@ -49,6 +49,7 @@ impl Controller {
             is_stopping: false,
             expires: None,
             has_expired: false,
+            kept: Default::default(),
         };
         let (nodes, zero) = ((0..MACHINES).map(|it| (Machine::name(it), node(it))).collect(), Instant::now());
         Self {
@@ -200,6 +201,10 @@ impl World {
             in_touch.map(|it| (it.node, Reports::from_iter(it.report().map(|it| (record.id, it))))).collect();
         let Controller { fleet, timers, zero } = &mut self.controller;
         (fleet.reports, fleet.services) = (reports, [(record.id, service_of(record))].into());
+        for machine in &self.machines {
+            let kept = machine.disk.kept.iter().map(|_| (record.id, 0)).collect();
+            fleet.nodes.entry(machine.node).and_modify(|node| node.kept = kept);
+        }
         if !is_free {
             fleet.cordoned = fleet.nodes.keys().copied().collect();
         }
@@ -222,6 +227,11 @@ impl World {
         self.trace(format_args!("n{index} deletes its replica"));
         self.end_process(index, 0);
         let machine = &mut self.machines[index];
+        // It may be rolled back while it is kept.
+        let kept =
+            if machine.incarnation.is_multiple_of(3) { &machine.disk.backup } else { &machine.disk.contents };
+        machine.disk.kept =
+            kept.committed().filter(|_| lives_on && !self.controller.is_draining(machine.node));
         (machine.disk.contents, machine.marker) = Default::default();
         (machine.is_assigned, machine.was_wiped) = (false, machine.was_wiped && !lives_on);
         let copies = self.machines.iter().filter(|it| it.disk.contents.saved.meta.is_some()).count();

@@ -14,6 +14,12 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// What is read of it, if its node has given it up and kept it.
+    pub fn committed(&self) -> Option<(Mark, EpochId)> {
+        let (_, mark) = self.saved.mark.committed_part(&self.saved.entries);
+        self.image_at(mark.index).filter(|_| mark.index > 0).map(|image| (mark, image))
+    }
+
     /// What the checkpoint and the entries up to `index` come to, if the disk has them.
     fn image_at(&self, index: u64) -> Option<EpochId> {
         let entries = self.saved.entries.get(..index.checked_sub(self.saved.mark.index)? as usize)?;
@@ -34,6 +40,8 @@ pub struct Disk {
     pub contents: Contents,
     /// What a rollback returns to.
     pub backup: Contents,
+    /// Of a copy that its node has given up. The next whole copy starts from that.
+    pub kept: Option<(Mark, EpochId)>,
     pub pending: VecDeque<Write>,
     pub is_syncing: bool,
     /// The place of its last sync in a run of them.

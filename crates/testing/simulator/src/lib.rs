@@ -81,6 +81,8 @@ pub struct Summary {
     pub answers: u64,
     pub promotions: u64,
     pub copies: u64,
+    /// Those of them that went on from a copy which the node had given up.
+    pub kept_copies_used: u64,
     pub recoveries: u64,
     /// Replicas that `reconcile` has chosen to move.
     pub moves: u64,

@@ -378,13 +378,21 @@ impl World {
         let is_there = is_linked && self.backlogs[source].is_none();
         self.drive(source);
         let basis = self.machines[index].process.as_ref().and_then(|process| process.image);
+        let is_whole = whole || basis == Some(EpochId::default());
+        let (kept, mut has_used_kept) = (self.machines[index].disk.kept.take_if(|_| is_whole), false);
         let outcome = self.machines[source].process.as_ref().filter(|_| is_there).and_then(|process| {
             let (mark, image) = (process.replica.mark()?, process.whole_image()?);
             let is_behind =
                 !whole && basis.is_some_and(|basis| basis != image && self.oracle.descends(basis, image));
             let fits = whole || basis.is_some_and(|basis| self.oracle.descends(image, basis));
+            let kept = kept.filter(|(earlier, _)| earlier.leads_to(&mark));
+            has_used_kept = kept.is_some();
+            let fits = kept.map_or(fits, |(_, earlier)| self.oracle.descends(image, earlier));
             (!is_behind).then_some((mark, fits.then_some(image)))
         });
+        self.summary.kept_copies_used += u64::from(has_used_kept);
+        let is_garbage = has_used_kept && outcome.as_ref().is_some_and(|(_, image)| image.is_none());
+        self.oracle.require(!is_garbage, "a copy went on from a kept one of another history");
         let duration = self.up_to(self.setup.copy_time);
         self.happen_after(duration, index, Happening::Imported { copy, outcome });
     }

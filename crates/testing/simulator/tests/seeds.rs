@@ -21,6 +21,7 @@ fn every_promise_holds_under_faults() {
     assert!(
         total(|run| run.copies) > 0 && total(|run| run.recoveries) > 0 && total(|run| run.resumptions) > 0
     );
+    assert!(total(|run| run.kept_copies_used) > 0);
 }
 
 #[test]

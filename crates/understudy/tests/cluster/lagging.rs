@@ -194,6 +194,24 @@ fn a_primary_whose_packets_overtake_each_other_goes_on_serving_transfers() {
     assert_unharmed(load);
 }
 
+#[test]
+fn a_whole_copy_whose_packets_overtake_each_other_goes_over_the_link() {
+    let cluster = TestCluster::with(Layout { nodes: 4, racks: 4, ..Layout::default() });
+    let target = cluster.run_dispatch("service", "", "--heap 48M");
+    let load = cluster.load(&[target], Plan { rate: 100, ..crate::harness::light_load() });
+    load.wait_for_answers(1).unwrap();
+    let status = cluster.await_state("service", State::Protected);
+    let members = status.members.into_iter().map(|node| Machine::of(node).unwrap());
+    let members = Vec::from_iter(members);
+    let newcomer = (1..=4).map(Machine::Node).find(|it| !members.contains(it)).unwrap();
+    let lag = Lag { delay_ms: 0, jitter_ms: 10, duplicate_percent: 0 };
+    let _lagging = Vec::from_iter(members.iter().map(|it| cluster.lab.lag(*it, &[newcomer], lag).unwrap()));
+    cluster.ok(&format!("drain {}", status.backups[0]));
+    let log = std::fs::read_to_string(cluster.lab.log(newcomer)).unwrap();
+    assert!(log.contains("the copy goes over the link"));
+    assert_unharmed(load);
+}
+
 /// The end that dials hears the other all along, so no heartbeat tells it that the way is open again.
 #[test]
 fn a_link_is_dialled_soon_after_a_long_one_way_partition() {

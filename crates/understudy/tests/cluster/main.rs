@@ -24,6 +24,7 @@ mod fleet_script;
 mod gateways;
 mod harness;
 mod images;
+mod kept_copies;
 mod lagging;
 mod life;
 mod limits;

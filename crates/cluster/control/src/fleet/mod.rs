@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 
 use cpu::is_avx512;
 pub use cpu::{CpuFeatures, HOST_FEATURES, PROTECTION_KEYS, ZMM_LAYOUT};
-pub use node::{Maintenance, Node, NodeState};
+pub use node::{MOST_KEPT, Maintenance, Node, NodeState};
 pub use probation::{Probation, Verdict};
 use records::{Acknowledgements, Dispute};
 use serde::{Deserialize, Serialize};
@@ -323,6 +323,12 @@ impl Fleet {
         let reported = self.reports.get(&node).into_iter().flat_map(Reports::keys);
         let hangs = self.disk_hangs(node);
         reported.filter(|service| !hangs || self.is_behind_on(**service)).count()
+    }
+
+    /// The sizes of the copies that a node has given up and keeps. One that is down, or whose disk hangs, can't tell.
+    pub fn kept_on(&self, node: NodeId) -> impl Iterator<Item = u64> {
+        let record = self.nodes.get(&node).filter(|it| self.is_alive(node) && !it.disk_hangs);
+        record.into_iter().flat_map(|it| it.kept.values().copied())
     }
 
     pub fn disk_hangs(&self, node: NodeId) -> bool {

@@ -1,17 +1,20 @@
 //! A node's record in etcd.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 
 use model::bounds::{Bounded, Cuts};
 use serde::{Deserialize, Serialize};
-use wire::GatewayId;
+use wire::{GatewayId, ServiceId};
 
 use super::cpu::{CpuFeatures, ZMM_LAYOUT};
 use crate::time::Time;
 use crate::versions::Versions;
 
 const MOST_LETTERS_OF_FEATURES: usize = 4096;
+/// So many kept copies fit into a node's record.
+pub const MOST_KEPT: usize = 200;
 
 /// What a node says of itself when it starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +60,9 @@ pub struct Node {
     /// By its own clock. It then keeps the connections that it has, and gets no new one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_expired: bool,
+    /// The copies that it has given up and still keeps, with their bytes. They only make a move there cheaper.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub kept: BTreeMap<ServiceId, u64>,
 }
 
 impl Node {
@@ -105,7 +111,14 @@ impl Bounded for Node {
             is_stopping: _,
             expires: _,
             has_expired: _,
+            kept,
         } = self;
+        if kept.len() > MOST_KEPT {
+            let mut all = Vec::from_iter(std::mem::take(kept));
+            cuts.list(&mut all, MOST_KEPT);
+            kept.extend(all);
+        }
+        kept.values_mut().for_each(|bytes| cuts.figure(bytes));
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));
         cuts.text(&mut cpu.0, MOST_LETTERS_OF_FEATURES);

@@ -1,4 +1,4 @@
-//! The best node for a replica: in a rack of its own, lightly loaded, and among the right partners.
+//! The best node for a replica: in a rack of its own, with a kept copy, lightly loaded, and among the right partners.
 //!
 //! Any two nodes that share a service stop it by failing together. But a node's failovers and rebuilds should fall on
 //! many others. So it takes new partners until it has [`PARTNERS`], and then keeps to those: its services gather in
@@ -32,9 +32,10 @@ impl Planner<'_> {
         self.searches.set(self.searches.get() + 1);
         let beside = Vec::from_iter(need.beside.iter().filter_map(|node| self.loads.get(node)));
         let rack_mates = |load: &Load| beside.iter().filter(|it| it.rack == load.rack).count();
+        let first = |load: &Load| (rack_mates(load), !load.keeps(need.service));
         let rank = |load: &Load| {
             let pairs: i32 = beside.iter().map(|it| cost_of_pair(it, load)).sum();
-            let merit = (rack_mates(load), load.replicas + pairs, load.shared_with(need.beside), load.memory);
+            let merit = (first(load), load.replicas + pairs, load.shared_with(need.beside), load.memory);
             ((merit, load.lot(need.service)), load.id)
         };
         let is_possible = |load: &Load| allowed(load) && load.obstacle(need).is_none();
@@ -44,7 +45,7 @@ impl Planner<'_> {
         // This is the controller's inner loop, and most nodes lose even if all else about them is at its best.
         let least_pairs = FURTHER_PARTNER * beside.iter().filter(|it| has_enough_partners(it)).count() as i32;
         for load in self.loads.values() {
-            let at_best = (rack_mates(load), load.replicas + least_pairs, 0, load.memory);
+            let at_best = (first(load), load.replicas + least_pairs, 0, load.memory);
             let loses = |((merit, lot), _): &((_, u64), _)| {
                 at_best.cmp(merit).then_with(|| load.lot(need.service).cmp(lot)).is_gt()
             };

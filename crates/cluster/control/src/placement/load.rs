@@ -105,6 +105,11 @@ impl<'a> Load<'a> {
         self.alive && !self.draining && !self.cordoned && !self.node.disk_hangs && !self.node.has_expired
     }
 
+    /// Whether it has an earlier copy of the service, and so would be sent only what has changed.
+    pub fn keeps(&self, service: ServiceId) -> bool {
+        self.node.kept.contains_key(&service)
+    }
+
     pub fn is_overfull(&self) -> bool {
         self.memory > self.node.memory || self.node.disk.is_some_and(|room| self.disk > room)
     }

@@ -2,6 +2,8 @@
 //!
 //! It keeps no plan from one call to the next, so a controller may die at any step.
 
+mod returns;
+
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +60,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         receiving: BTreeMap::new(),
         moves: 0,
         is_repairing: false,
+        awaiting_returns: BTreeSet::new(),
         handovers: Handovers::new(timers),
     };
     let state_version = fleet.state_version();
@@ -127,6 +130,9 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     at_rest.retain(|(it, _)| it.placement.members.iter().all(|node| !fleet.maintained.contains_key(node)));
     // Any replica evens out a count as well as another, and a small one is the cheapest to copy.
     at_rest.sort_by_cached_key(|(it, health)| (fleet.spread_of(it.placement.members), health.memory()));
+    if fair_share.is_some() {
+        pass.move_back(&mut at_rest);
+    }
     at_rest.into_iter().for_each(|(service, health)| pass.balance(service, health, fair_share));
 
     cases
@@ -237,6 +243,8 @@ struct Pass<'a> {
     moves: usize,
     /// Whether lost copies are being replaced, or are about to be.
     is_repairing: bool,
+    /// The nodes that keep their room for services whose copies they have kept.
+    awaiting_returns: BTreeSet<NodeId>,
     handovers: Handovers<'a>,
 }
 
@@ -407,10 +415,12 @@ impl Pass<'_> {
             return Outcome::Nowhere;
         }
         let beside = others(&service.placement, member);
+        let awaiting_returns = self.awaiting_returns.clone();
         let is_better = |target: &Load| {
             let evens_out = overfull || target.replicas + 2 <= replicas && target.stays_cool(millicores);
             (rack_mates(target) < mates || (rack_mates(target) == mates && evens_out))
                 && timers.has_settled(target.id)
+                && !awaiting_returns.contains(&target.id)
         };
         // It waits for the emptiest nodes. A replica that went to a fuller one would soon move again.
         let Some(ideal) = self.planner.choose(self.planner.need(service, &beside, member), is_better) else {

@@ -57,7 +57,7 @@ use self::lull::Lull;
 use self::recovery::Checkpoint;
 pub use self::recovery::was_never_opened;
 use self::retry::Retries;
-pub use self::salvage::salvage;
+pub use self::salvage::{read_if_sound, salvage};
 pub use self::unread::{await_readable, is_readable_again};
 use self::writer::{Job, Writer};
 use crate::image::Unsaved;

@@ -34,6 +34,15 @@ pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError
     }
 }
 
+/// All that a folder holds, if nothing in it is damaged.
+pub fn read_if_sound(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
+    let mut search = Search { folder, epoch_in, damage: None };
+    match (search.latest()?, search.damage) {
+        (Some(all), None) => Ok(all),
+        (_, damage) => Err(damage.unwrap_or(StoreError::Corrupt("it holds nothing".into()))),
+    }
+}
+
 struct Search<'a> {
     folder: &'a Path,
     epoch_in: EpochIn,

@@ -411,9 +411,11 @@ impl Writer {
 
     fn pace_of_install(&self) -> impl Fn() -> Pace + use<> {
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
-        move || match progress.urgency() != Urgency::Awaited && began.elapsed() < GENTLE_FOR {
-            true => Pace::Gentle,
-            false => Pace::Awaited,
+        move || match progress.urgency() {
+            _ if began.elapsed() >= GENTLE_FOR => Pace::Awaited,
+            Urgency::Protected => Pace::Gentle,
+            Urgency::Exposed => Pace::Hurried,
+            Urgency::Awaited => Pace::Awaited,
         }
     }
 

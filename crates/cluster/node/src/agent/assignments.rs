@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use model::{Assignment, RecordState};
 use records::Tombstone;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use wire::{Role, ServiceId, ServiceSpec};
+use wire::{NodeId, Role, ServiceId, ServiceSpec};
 
 use super::{Agent, specs};
 
@@ -22,6 +22,7 @@ use super::{Agent, specs};
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// No change tells a node that a replica which it was never assigned may go.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const LOOK_FOR_DRAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Each service is looked after by itself, so that none waits for another. One that changes meanwhile is
 /// looked at again, as it is by then.
@@ -103,8 +104,9 @@ async fn remove_if_unwanted(
     id: ServiceId,
     hosted: Option<Assignment>,
 ) -> Result<()> {
-    let mut chosen = None;
-    let unwanted = match session.get::<Service>(&keys::SERVICES.key(id)).await? {
+    let (mut chosen, service) = (None, session.get::<Service>(&keys::SERVICES.key(id)).await?);
+    let lives_on = service.as_ref().is_some_and(|it| it.state() == RecordState::Live);
+    let unwanted = match service {
         Some(service) if service.is_held_by(agent.name) => false,
         Some(Service { placement: recorded, .. }) => match hosted.map(|hosted| hosted.placement) {
             Some(own) if own.nodes().any(|it| it.node == agent.name) => recorded.generation > own.generation,
@@ -123,14 +125,32 @@ async fn remove_if_unwanted(
         }
     };
     if unwanted && !agent.ask(move |node| Ok(node.is_recovering_from(id))).await? {
+        // The last release's etcd doesn't tell a node that.
+        let may_keep = lives_on && is_drained(agent.name, session).await.is_ok_and(|it| !it);
         let remove = move |node: &crate::Node| match chosen {
             Some(chosen) => node.remove_after_recovery(id, chosen),
+            None if may_keep => node.give_up(id),
             None => node.remove(id),
         };
         agent.ask(remove).await?;
         agent.reports_changed.notify_one();
     }
     Ok(())
+}
+
+async fn is_drained(node: NodeId, session: &Session) -> Result<bool> {
+    Ok(session.revision_of(&keys::DRAINS.key(node)).await? != 0)
+}
+
+/// A node that is drained may be about to leave for good, and keeps nothing.
+pub async fn empty_if_drained(agent: &Agent, session: &Session) -> Result<Infallible> {
+    loop {
+        sleep(LOOK_FOR_DRAIN_EVERY).await;
+        if !agent.node.given_up().is_empty() && is_drained(agent.name, session).await.is_ok_and(|it| it) {
+            let node = agent.node.clone();
+            tokio::task::spawn_blocking(move || node.delete_given_up()).await?;
+        }
+    }
 }
 
 /// With no generation of its own to compare, a node can't tell whether etcd has gone back to before it had

@@ -80,6 +80,7 @@ pub async fn run(config: Config) -> Result<()> {
         is_stopping: false,
         expires: None,
         has_expired: false,
+        kept: Default::default(),
     };
     let credentials = &node.credentials();
     let control = config.cluster.control.as_slice().into();
@@ -104,6 +105,8 @@ pub async fn run(config: Config) -> Result<()> {
             outcome = reports::publish(agent, &session) => outcome,
             outcome = gateways.follow(agent, record) => outcome,
             outcome = record.follow_disk() => outcome,
+            outcome = record.follow_kept_copies() => outcome,
+            outcome = assignments::empty_if_drained(agent, &session) => outcome,
             outcome = record.follow_cores() => outcome,
             outcome = record.follow_slowness() => outcome,
             outcome = record.follow_expiry() => outcome,

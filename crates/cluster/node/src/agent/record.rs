@@ -60,11 +60,25 @@ impl<'a> Record<'a> {
         let mut record = self.written.lock().await;
         change(&mut record);
         record.disk_hangs = self.node.disk_hangs();
-        record.disk_is_full = self.disk_is_full.load(Ordering::Relaxed);
+        (record.disk_is_full, record.kept) = (self.is_disk_full(), self.node.given_up());
         record.is_slow = self.node.is_slow();
         record.is_stopping = *self.is_stopping.borrow();
         (record.expires, record.has_expired) = self.expiry();
         self.session.register(&keys::NODES.key(self.node.name()), &*record).await
+    }
+
+    /// Kept copies are about to make room.
+    fn is_disk_full(&self) -> bool {
+        self.disk_is_full.load(Ordering::Relaxed) && self.node.given_up().is_empty()
+    }
+
+    pub async fn follow_kept_copies(&self) -> Result<Infallible> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            if self.written.lock().await.kept != self.node.given_up() {
+                self.write(|_| {}).await?;
+            }
+        }
     }
 
     fn expiry(&self) -> (Option<Time>, bool) {
@@ -122,7 +136,7 @@ impl<'a> Record<'a> {
                 self.write(|_| {}).await?;
             }
             let told = self.written.lock().await.disk_is_full;
-            if told != self.disk_is_full.load(Ordering::Relaxed) {
+            if told != self.is_disk_full() {
                 tracing::warn!("the disk {}", if told { "has room again" } else { "is full" });
                 self.write(|_| {}).await?;
             }

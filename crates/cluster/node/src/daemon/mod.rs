@@ -7,6 +7,7 @@ mod changing;
 mod cpu_leave;
 mod cpu_rate;
 mod favoured;
+mod given_up;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
@@ -36,7 +37,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use control::health::Held;
@@ -84,6 +85,7 @@ struct Daemon {
     blobs: blobs::Blobs,
     system_files: system_files::SystemFiles,
     rebuilds: rebuilds::Rebuilds,
+    given_up: given_up::GivenUp,
     served: served::ServedTimes,
     uplink: Uplink,
     /// For each replica process to map.
@@ -153,6 +155,7 @@ impl Node {
             blobs: blobs::Blobs::new(pool, uplink),
             system_files: system_files::SystemFiles::new(&config),
             rebuilds: rebuilds::Rebuilds::default(),
+            given_up: given_up::GivenUp::open(folder.clone()),
             served: served::ServedTimes::start(folder.clone())?,
             uplink,
             shared_times,
@@ -193,6 +196,8 @@ impl Node {
         }
         let saver = daemon.clone();
         thread::Builder::new().name("saver".into()).spawn(move || saver.keep_saving())?;
+        let reviewer = daemon.clone();
+        thread::Builder::new().name("given-up".into()).spawn(move || reviewer.keep_reviewing_given_up())?;
         blobs::start_collecting(daemon.clone())?;
         blobs::start_scrubbing(daemon.blobs.pool.clone())?;
         system_files::start_upkeep(daemon.clone())?;
@@ -232,6 +237,7 @@ impl Node {
             Err(_) => {
                 image::finish_mending(&self.0.folder.replica(assignment.service))?;
                 folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+                self.0.given_up.hand_back(assignment.service, given_up::spare_room(&self.0.folder.0));
                 self.0.host(assignment)
             }
         }
@@ -240,6 +246,29 @@ impl Node {
     /// Ends a replica, and deletes all that it kept.
     pub fn remove(&self, service: ServiceId) -> Result<()> {
         self.end_replica(service, || self.0.folder.discard(service))
+    }
+
+    /// Ends the replica of a service that goes on elsewhere. If it has a sound copy, that is kept for a while.
+    pub fn give_up(&self, service: ServiceId) -> Result<()> {
+        let is_worth_keeping = self.0.hosted(service).is_ok_and(|hosted| {
+            let report = &hosted.status().report;
+            // One that is still loading has reported nothing.
+            let has_copy = report.generation == 0 || report.program != model::ProgramState::Starting;
+            has_copy && report.disk_error.is_none() && !report.forked && !report.keeps_ending
+        });
+        match is_worth_keeping {
+            true => self.end_replica(service, || self.0.given_up.keep(service, SystemTime::now())),
+            false => self.remove(service),
+        }
+    }
+
+    /// The copies that it has [given up](Self::give_up) and still keeps, each with its size on the disk.
+    pub fn given_up(&self) -> BTreeMap<ServiceId, u64> {
+        self.0.given_up.all()
+    }
+
+    pub fn delete_given_up(&self) {
+        self.0.given_up.review(SystemTime::now(), |_| false);
     }
 
     fn end_replica(
@@ -468,6 +497,16 @@ impl Daemon {
                 hosted.save_again(&self.folder);
                 self.saves.send_replace(());
             }
+        }
+    }
+
+    /// The roster follows etcd, also after an absence, and a removal or a recovery takes a service off it.
+    fn keep_reviewing_given_up(&self) {
+        loop {
+            thread::sleep(given_up::REVIEW_EVERY);
+            let is_live = |id| self.roster.borrow().get(id).is_some_and(|it| it.state == RecordState::Live);
+            self.given_up.review(SystemTime::now(), is_live);
+            self.given_up.make_room(|| given_up::spare_room(&self.folder.0));
         }
     }
 

@@ -87,6 +87,7 @@ mod tests {
             is_stopping: false,
             expires: None,
             has_expired: false,
+            kept: Default::default(),
         }
     }
 

@@ -11,12 +11,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use budget::settings::copies::LONGEST_PROMISE;
 use bytes::Bytes;
 use hosting::channel::Copying;
+use hosting::earlier::Earlier;
 use hosting::shared_times::{SharedInstant, SharedTimes};
 use hosting::uplink::{Turns, Uplink};
 use image::store::Urgency;
-use image::{Export, Image, ResumePoint};
+use image::{BlobStore, Export, Image, ResumePoint};
 use mio::Waker;
 use model::NodeAddress;
 use replica::Mark;
@@ -47,6 +49,13 @@ pub struct CopyRequest {
     pub resume: Option<(ResumePoint, Mark)>,
 }
 
+impl CopyRequest {
+    /// What an export that stands for `mark` may go on from.
+    fn point_for(&self, mark: &Mark) -> Option<ResumePoint> {
+        self.resume.as_ref().filter(|(_, earlier)| earlier.leads_to(mark)).map(|(point, _)| *point)
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Offer {
     mark: Mark,
@@ -58,13 +67,15 @@ pub struct Offer {
 enum Way {
     Connection(mpsc::Receiver<Result<Piece>>),
     Link(Incoming),
+    /// From this node's own disk.
+    Earlier(mpsc::Receiver<Result<Piece>>),
 }
 
 impl Way {
     fn next(&mut self, links: &mut Links) -> Result<Option<Piece>> {
         match self {
             Self::Link(incoming) => Ok(incoming.next(links)?.map(Piece::Frame)),
-            Self::Connection(pieces) => pieces.try_recv().ok().transpose(),
+            Self::Connection(pieces) | Self::Earlier(pieces) => pieces.try_recv().ok().transpose(),
         }
     }
 }
@@ -118,6 +129,9 @@ impl Import {
             Some(Piece::Diverted(diversion)) => return Ok(Progress::Diverted(diversion)),
         };
         self.is_busy = true;
+        if let Way::Earlier(_) = self.way {
+            return Ok(image.import(&chunk).map(|_| Progress::Percent(0))?);
+        }
         self.received += chunk.len() as u64;
         let reached = image.import(&chunk)?;
         disk.save_imported(chunk, offer.bytes, image);
@@ -228,6 +242,28 @@ impl Copies {
         Ok(())
     }
 
+    /// Imports all of an earlier copy but its end, and so leaves the image as a copy does that has lost its source. What
+    /// `source` is then asked for goes on from that if it can, and is whole if not.
+    pub fn read_earlier(&mut self, earlier: Earlier, source: NodeId, blobs: BlobStore) -> Result<()> {
+        let ((sender, pieces), waker) = (mpsc::sync_channel(CHUNKS_AHEAD), self.waker.clone());
+        self.in_background(move || {
+            let pass_on = |piece| sender.send(Ok(piece)).is_ok() && waker.wake().is_ok();
+            match earlier.read(blobs) {
+                Ok((mark, export)) => {
+                    tracing::info!(index = mark.index, "starting from the copy that this node had kept");
+                    let offer = postcard::to_stdvec(&Offer { mark, blobs: Vec::new(), bytes: 0 })?;
+                    let chunks = export.take_while(|chunk| !image::is_last_chunk(chunk));
+                    std::iter::once(offer).chain(chunks).all(|frame| pass_on(Piece::Frame(frame.into())));
+                }
+                Err(error) => tracing::warn!("the copy that this node had kept is of no use: {error:#}"),
+            }
+            pass_on(Piece::Diverted(Diversion::EndOfEarlier));
+            Ok(())
+        })?;
+        self.begin(source, 0, Way::Earlier(pieces));
+        Ok(())
+    }
+
     /// Gives up the import's connection, and asks its source again over their link.
     pub fn turn_to_link(&mut self, image: &mut Image, links: &mut Links) -> Result<()> {
         let Some(import) = &self.import else { return Ok(()) };
@@ -269,7 +305,7 @@ impl Copies {
         image: &Image,
         mark: Mark,
     ) -> Result<()> {
-        let pay = self.take_on(&request, patience, image);
+        let pay = self.take_on(&request, patience, image, &mark);
         if patience.is_some() {
             connection.send(postcard::to_stdvec(&pay.as_ref().err())?.into());
         }
@@ -294,8 +330,17 @@ impl Copies {
         request: &CopyRequest,
         patience: Option<Duration>,
         image: &Image,
+        mark: &Mark,
     ) -> Result<impl FnMut(usize) + use<>, Duration> {
-        let (sending, size) = (self.sending.clone(), if request.since == 0 { size_of(image) } else { 0 });
+        let goes_on = request.point_for(mark).is_some_and(|point| {
+            point.leads_to(image.settled_index()) && image.knows_changes_since(point.oldest())
+        });
+        // Such as the replica that took the receiver's place. The other source may know what has changed.
+        if patience.is_some() && request.resume.is_some() && !goes_on {
+            return Err(LONGEST_PROMISE);
+        }
+        let size = if request.since == 0 && !goes_on { size_of(image) } else { 0 };
+        let sending = self.sending.clone();
         let mut promise =
             Promise::make(self.promised_until, Instant::now(), sending.time_for(size), patience)?;
         let mut throttle = Throttle::new(sending.clone(), request.since == 0);
@@ -314,11 +359,11 @@ impl Copies {
         image: &Image,
         mark: Mark,
     ) -> Result<()> {
+        let mut pay = self.take_on(&request, None, image, &mark).expect("it has no condition");
         let (offer, mut export) = prepare(&request, image, mark)?;
         let (sender, frames) = mpsc::sync_channel(CHUNKS_AHEAD);
         self.far_exports.retain(|export| export.transfer.peer != transfer.peer);
         self.far_exports.push(Outgoing::new(transfer, frames));
-        let mut pay = self.take_on(&request, None, image).expect("it has no condition");
         let waker = self.waker.clone();
         self.in_background(move || {
             for frame in std::iter::once(offer).chain(export.by_ref().map(Bytes::from)) {
@@ -347,7 +392,9 @@ impl Copies {
 
     fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
         let waker = self.waker.clone();
+        let span = tracing::Span::current();
         image::spawn_on_spare_cores("copy", move || {
+            let _span = span.entered();
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
             if let Err(error) = work() {
                 tracing::info!("a copy ended early: {error:#}");
@@ -366,11 +413,7 @@ fn size_of(image: &Image) -> u64 {
 fn prepare(request: &CopyRequest, image: &Image, mark: Mark) -> Result<(Bytes, Export)> {
     ensure!(request.since <= image.settled_index(), "the receiver's image is ahead of this one");
     let mut export = image.export(request.since);
-    if let Some((point, _)) =
-        request.resume.as_ref().filter(|(_, earlier)| earlier.shares_history_with(&mark))
-    {
-        export.resume(*point);
-    }
+    request.point_for(&mark).into_iter().for_each(|point| export.resume(point));
     let offer = Offer { mark, blobs: export.blobs(), bytes: size_of(image) };
     Ok((postcard::to_stdvec(&offer)?.into(), export))
 }

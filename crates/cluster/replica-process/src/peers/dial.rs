@@ -24,7 +24,7 @@ const DISORDERED: u32 = 4;
 
 pub(super) enum Piece {
     Frame(Bytes),
-    /// The connection has been given up.
+    /// No more comes this way.
     Diverted(Diversion),
 }
 
@@ -32,6 +32,8 @@ pub(super) enum Diversion {
     ToLink,
     /// The source has promised its budget for this long.
     Declined(Duration),
+    /// What came was the node's earlier copy. The source is to be asked for the rest.
+    EndOfEarlier,
 }
 
 /// Asks for the copy, and passes on its pieces until that is refused. The last is an error or a diversion.

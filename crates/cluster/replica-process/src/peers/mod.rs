@@ -49,6 +49,7 @@ const PROGRESS_STEP: u8 = 5;
 pub(crate) struct Peers {
     node: NodeId,
     pub links: Links,
+    blobs: BlobStore,
     blob_gate: BlobGate,
     blobs_sought: usize,
     pub large_files: LargeFiles,
@@ -69,6 +70,7 @@ impl Peers {
     ) -> Result<Self> {
         Ok(Self {
             node: own.node,
+            blobs: blobs.clone(),
             blob_gate: BlobGate::new(blobs.clone()),
             blobs_sought: 0,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
@@ -261,13 +263,29 @@ impl Peers {
 
     pub fn begin_import(
         &mut self,
-        source: NodeId,
-        whole: bool,
-        service: &mut Service,
+        (source, whole): (NodeId, bool),
+        (service, disk): (&mut Service, &Disk),
         replica: &mut TimedReplica,
     ) {
         self.copies.suspend_import(service.image_mut(), &mut self.links);
         let since = if whole { 0 } else { service.image().index() };
+        match (since == 0).then(|| disk.take_earlier()).flatten() {
+            Some(earlier) => {
+                if let Err(error) = self.copies.read_earlier(earlier, source, self.blobs.clone()) {
+                    self.fail_import(&error, service, replica);
+                }
+            }
+            None => self.request_copy(source, since, service, replica),
+        }
+    }
+
+    fn request_copy(
+        &mut self,
+        source: NodeId,
+        since: u64,
+        service: &mut Service,
+        replica: &mut TimedReplica,
+    ) {
         tracing::info!(%source, since, "copying");
         let address = self.links.address_of(source).context("its address is unknown");
         let patience = self.search.patience().filter(|_| since == 0 && replica.has_other_source());
@@ -328,9 +346,13 @@ impl Peers {
                 replica.tell(Input::Copied(mark));
             }
             Ok(Progress::Diverted(Diversion::Declined(wait))) => {
-                tracing::info!(%source, ?wait, "the source is busy");
+                tracing::info!(%source, ?wait, "the source would rather not");
                 (self.copies.import, self.search) = (None, self.search.after_decline(wait));
                 replica.tell(Input::CopyDeclined);
+            }
+            Ok(Progress::Diverted(Diversion::EndOfEarlier)) => {
+                self.copies.suspend_import(Some(image), &mut self.links);
+                self.request_copy(source, 0, service, replica);
             }
             Ok(Progress::Diverted(Diversion::ToLink)) => {
                 tracing::info!(%source, "the copy goes over the link");

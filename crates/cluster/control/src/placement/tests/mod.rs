@@ -2,6 +2,7 @@
 
 mod expiry;
 mod five;
+mod kept;
 mod large;
 mod leaving;
 mod stand_ins;
@@ -62,6 +63,7 @@ impl World {
                 is_stopping: false,
                 expires: None,
                 has_expired: false,
+                kept: Default::default(),
                 versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);

@@ -17,12 +17,13 @@ pub fn rest_after_reading(bytes: usize) {
     thread::sleep(Duration::from_secs_f64(bytes.max(LEAST_READ) as f64 / SCRUB_RATE));
 }
 
-/// Removes, now and then, the base files that only replicas which have left this node used.
+/// Removes, now and then, the base files that only replicas which have left this node used, and no kept copy does.
 pub fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
     let grace = daemon.config.blob_grace;
     let collect = move || {
         let changing = daemon.changing.lock();
-        daemon.blobs.pool.keep_only(&daemon.folder.services()?.iter().map(ToString::to_string).collect())?;
+        let users = daemon.folder.services()?.into_iter().chain(daemon.given_up.all().into_keys());
+        daemon.blobs.pool.keep_only(&users.map(|service| service.to_string()).collect())?;
         drop(changing);
         daemon.blobs.pool.collect_garbage(grace)
     };
