@@ -423,6 +423,8 @@ impl<'a> Health<'a> {
             };
             if let Some(error) = replica.disk_error.as_ref().or(replica.obstacle.as_ref()) {
                 return Some(format!("on {node}, {error}"));
+            } else if replica.first_files.is_some() {
+                return Some(format!("{node} is fetching the program's files"));
             } else if replica.lacks_memory {
                 let advice = "free some there, or raise its limit with `understudy update --memory`";
                 return Some(format!("the replica on {node} ran out of memory: {advice}"));

@@ -19,6 +19,8 @@ const TIME_TO_FORM: Duration = Duration::from_secs(10);
 const TIME_TO_START: Duration = Duration::from_secs(45);
 /// For the last members to copy their system files, once most have theirs.
 const TIME_TO_FOLLOW: Duration = Duration::from_secs(20);
+/// The same for the program's files, beyond the time that starting over would cost: as long again as it has taken so far.
+const TIME_TO_FETCH: Duration = Duration::from_secs(3);
 
 /// Since when each pending service has got no further. Each new id gets twice the time, so slow machines do get done.
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub struct Attempts(BTreeMap<ServiceName, Attempt>);
 struct Attempt {
     id: ServiceId,
     earlier: u32,
+    began: Instant,
     idle_since: Instant,
     moved_mib: u64,
     /// Those of this and earlier attempts that formed no group. An idle old replica may not know that its disk fails.
@@ -57,12 +60,14 @@ impl Attempts {
             let last = before.get(&service.name).filter(|it| it.id == service.id);
             let has_stragglers_since = (!stragglers(service, &health).is_empty())
                 .then(|| last.and_then(|it| it.has_stragglers_since).unwrap_or(now));
+            let began = last.map_or(now, |it| it.began);
             let moved_mib = fleet.moved_mib(service).max(last.map_or(0, |it| it.moved_mib));
             let mut failed_founders =
                 before.get(&service.name).map_or(Vec::new(), |it| it.failed_founders.clone());
             let fresh = |earlier| Attempt {
                 id: service.id,
                 earlier,
+                began,
                 idle_since: now,
                 moved_mib,
                 failed_founders: Vec::new(),
@@ -98,10 +103,20 @@ impl Attempts {
         self.0.get(&service.name).is_some_and(Attempt::is_overdue)
     }
 
-    /// A place without the members whose system files it has awaited for too long, if there is one.
-    fn place_without_stragglers(&self, planner: &Planner, service: &Service) -> Option<Placement> {
+    /// A place without the members whose files it has awaited for too long, if there is one.
+    fn place_without_stragglers(
+        &self,
+        fleet: &Fleet,
+        planner: &Planner,
+        service: &Service,
+    ) -> Option<Placement> {
         let attempt = self.0.get(&service.name)?;
-        let is_due = attempt.has_had(TIME_TO_FOLLOW, attempt.has_stragglers_since?);
+        let since = attempt.has_stragglers_since?;
+        let time = match fleet.health(service).system_files_percent() {
+            Some(_) => TIME_TO_FOLLOW,
+            None => TIME_TO_FETCH + (since - attempt.began),
+        };
+        let is_due = attempt.has_had(time, since);
         is_due.then(|| planner.place_without_stragglers(service))?
     }
 
@@ -158,7 +173,7 @@ pub fn advance(
         (attempts.progress(fleet, planner, service), mirror.commands.state_of(service.history.command));
     // Without its command it could not start over, and does better to wait.
     let may_move = (progress, command) == (Progress::Forming, Command::Running);
-    let quicker = may_move.then(|| attempts.place_without_stragglers(planner, service)).flatten();
+    let quicker = may_move.then(|| attempts.place_without_stragglers(fleet, planner, service)).flatten();
     let step = founding::next(if quicker.is_some() { Progress::Stuck } else { progress }, command);
     match step {
         Step::Wait => return,

@@ -7,12 +7,22 @@
 use wire::NodeId;
 
 use super::load::Load;
-use super::{Need, Planner};
+use super::{MOST_REPLICAS, Need, Planner};
 
 /// Two for each of eight copysets.
 const PARTNERS: usize = 16;
 /// What a further one counts as, in replicas. More leaves nodes uneven, and evening them out makes new partners too.
 const FURTHER_PARTNER: i32 = 2;
+
+/// So many bytes of copies that a node has yet to receive count as one more replica.
+const BYTES_FOR_A_REPLICA: u64 = 512 << 20;
+
+/// What it counts as, in replicas, that the copy would be slow to arrive: behind others, or on a node that is short of
+/// cores. A lost rack is protected again only when the busiest receiver is done.
+fn cost_of_copy(load: &Load, need: Need) -> i32 {
+    let own = if load.is_hot() || load.node.is_slow { need.demand.copied } else { 0 };
+    (load.incoming.saturating_add(own) / BYTES_FOR_A_REPLICA).min(MOST_REPLICAS as u64) as i32
+}
 
 fn has_enough_partners(load: &Load) -> bool {
     load.partners().len() >= PARTNERS
@@ -33,9 +43,10 @@ impl Planner<'_> {
         let beside = Vec::from_iter(need.beside.iter().filter_map(|node| self.loads.get(node)));
         let rack_mates = |load: &Load| beside.iter().filter(|it| it.rack == load.rack).count();
         let first = |load: &Load| (rack_mates(load), !load.keeps(need.service));
+        let weight = |load: &Load| load.replicas + cost_of_copy(load, need);
         let rank = |load: &Load| {
             let pairs: i32 = beside.iter().map(|it| cost_of_pair(it, load)).sum();
-            let merit = (first(load), load.replicas + pairs, load.shared_with(need.beside), load.memory);
+            let merit = (first(load), weight(load) + pairs, load.shared_with(need.beside), load.memory);
             ((merit, load.lot(need.service)), load.id)
         };
         let is_possible = |load: &Load| allowed(load) && load.obstacle(need).is_none();
@@ -45,7 +56,7 @@ impl Planner<'_> {
         // This is the controller's inner loop, and most nodes lose even if all else about them is at its best.
         let least_pairs = FURTHER_PARTNER * beside.iter().filter(|it| has_enough_partners(it)).count() as i32;
         for load in self.loads.values() {
-            let at_best = (first(load), load.replicas + least_pairs, 0, load.memory);
+            let at_best = (first(load), weight(load) + least_pairs, 0, load.memory);
             let loses = |((merit, lot), _): &((_, u64), _)| {
                 at_best.cmp(merit).then_with(|| load.lot(need.service).cmp(lot)).is_gt()
             };

@@ -27,6 +27,8 @@ pub struct Demand {
     /// What the primary takes beyond that, for the copies of pages that it keeps writing or that its processes share.
     pub primarys_memory: u64,
     pub disk: u64,
+    /// What a whole copy has to carry.
+    pub copied: u64,
     /// What its primary uses, in thousandths of a core.
     pub millicores: u64,
 }
@@ -54,6 +56,7 @@ impl Demand {
             primarys_memory: 0,
             memory: reserve.min(2 * MOST_FIGURE).max(memory + memory / 4 + REPLICA_OVERHEAD),
             disk: files + files / 4 + memory / 2 * 5 + REPLICA_OVERHEAD,
+            copied: memory + files,
         }
     }
 }
@@ -73,6 +76,8 @@ pub struct Load<'a> {
     /// The part of that which replicas on their way out will give back.
     pub leaving_memory: u64,
     disk: u64,
+    /// The bytes of the copies that are on their way to it.
+    pub incoming: u64,
     pub millicores: u64,
     pub replicas: i32,
     pub primaries: i32,
@@ -94,6 +99,7 @@ impl<'a> Load<'a> {
             memory: 0,
             leaving_memory: 0,
             disk: 0,
+            incoming: 0,
             millicores: 0,
             replicas: 0,
             primaries: 0,

@@ -71,7 +71,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             service.to_mut().placement.state_version = state_version;
         }
         if !service.placement.leaving.is_empty() {
-            pass.count_copy(&service.placement.members, |node| !health.is_vouched_for(node));
+            pass.count_copy(service, Demand::of(service, health), |node| !health.is_vouched_for(node));
         }
     }
     for (service, health) in &mut stuck {
@@ -460,8 +460,9 @@ impl Pass<'_> {
         };
         match target {
             Some(target) if spread_with(target) == spread_with(ideal) && may_all_send() => {
+                let demand = need.demand;
                 self.planner.replace(service.to_mut(), member, target);
-                self.count_copy(&service.placement.members, |node| node == target);
+                self.count_copy(service, demand, |node| node == target);
                 self.moves += 1;
                 Outcome::Moved
             }
@@ -518,8 +519,11 @@ impl Pass<'_> {
             && self.planner.loads.get(&node).is_none_or(|load| !load.is_absent)
     }
 
-    fn count_copy(&mut self, members: &[NodeId], receives: impl Fn(NodeId) -> bool) {
-        for member in members {
+    fn count_copy(&mut self, service: &Service, demand: Demand, receives: impl Fn(NodeId) -> bool) {
+        for member in service.placement.members.iter() {
+            if let Some(load) = self.planner.loads.get_mut(member).filter(|_| receives(*member)) {
+                load.incoming += demand.copied;
+            }
             *self.copying.entry(*member).or_default() += 1;
             *self.receiving.entry(*member).or_default() += usize::from(receives(*member));
         }

@@ -514,6 +514,42 @@ fn a_new_service_leaves_a_lone_slow_copy_of_system_files_only_for_a_node_that_ha
 }
 
 #[test]
+fn a_new_service_names_and_leaves_a_member_that_alone_still_fetches_the_programs_files() {
+    let mut world = World::new(4, 4).with_services(1);
+    let (id, slow) = (ServiceId(0), world.members()[2]);
+    let report = world.fleet.reports.get_mut(&slow).unwrap().get_mut(&id).unwrap();
+    report.replica.first_files = Some(model::FirstFiles::Coming);
+    let service = &world.fleet.services[&id];
+    let reason = ServiceStatus::of(&world.fleet, service).reason.unwrap();
+    assert_eq!(reason, format!("{slow} is fetching the program's files"));
+    assert!(!Planner::new(&world.fleet).place_without_stragglers(service).unwrap().members.contains(&slow));
+}
+
+#[test]
+fn a_large_repair_goes_to_a_node_that_has_its_cores_and_gets_no_small_ones_beside_it() {
+    for slow in 2..=8 {
+        let mut world = World::new(8, 8).with_services(40);
+        world.pass(60);
+        let lost = Vec::from_iter(world.fleet.services.values().filter(|it| it.is_held_by(node(1))).cloned());
+        world.memory = lost.iter().map(|it| (it.id, GIB / 5)).collect();
+        world.memory.insert(lost[0].id, 2 * GIB);
+        world.fleet.nodes.get_mut(&node(slow)).unwrap().is_slow = true;
+        world.fleet.reports.remove(&node(1));
+        while world.fleet.services[&lost[0].id].placement.members.contains(&node(1)) {
+            world.pass(1);
+        }
+        let receiver = |before: &Service| {
+            world.fleet.services[&before.id].placement.members.into_iter().find(|it| !before.is_held_by(*it))
+        };
+        let beside = lost[1..].iter().filter(|it| receiver(it) == receiver(&lost[0])).count();
+        assert!(
+            receiver(&lost[0]) != Some(node(slow)) && beside == 0,
+            "{beside} beside it, with n{slow} slow"
+        );
+    }
+}
+
+#[test]
 fn a_node_that_joins_is_filled_with_small_replicas() {
     let mut world = World::new(12, 12);
     world.fleet.draining.insert(node(1));
