@@ -125,6 +125,9 @@ pub mod lag {
     /// which is enough for control to replace it.
     pub const LAST_CHANCES: u32 = 3;
     pub const LEFT_ALONE_FOR: Duration = ms(60_000);
+    /// A program that has no clients waits for a current backup which is this late, and lacks this many bytes.
+    pub const STRAINED_AFTER: Duration = ms(100);
+    pub const STRAINED_BY: u64 = 2 << 20;
 }
 
 /// Feeding the backup that commits don't need.

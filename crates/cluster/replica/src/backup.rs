@@ -171,6 +171,9 @@ impl Replica {
         self.shed_old_roles();
         let local = &mut self.local;
         local.backed.note(now, &leader_state.leases);
+        if !leader_state.leases.known.is_empty() || !leader_state.leases.unknown.is_zero() {
+            local.leases_heard_at = Some(now);
+        }
         // All that earlier terms have committed comes before a term's first entry.
         let committed = local.consensus.committed_position();
         local.forked |= committed.term < leader_state.term && committed.index >= leader_state.opening;

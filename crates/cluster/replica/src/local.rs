@@ -66,6 +66,8 @@ pub(crate) struct Local {
     pub cannot_save: bool,
     /// Every lease that this replica has helped to grant.
     pub backed: Fence,
+    /// When a primary last told of any that ran.
+    pub leases_heard_at: Option<Moment>,
 
     pub desired: Option<Desired>,
     pub suspended: bool,
@@ -151,6 +153,7 @@ impl Local {
             electable: false,
             cannot_save: false,
             backed: Fence::default(),
+            leases_heard_at: None,
             desired: None,
             suspended: false,
             resigning: false,

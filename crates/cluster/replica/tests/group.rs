@@ -1020,3 +1020,32 @@ fn a_program_that_would_outrun_a_copy_is_slowed_until_that_ends_and_no_other_is(
     let (copies, widest) = copy_beside_a_writer(1 << 20);
     assert!(copies == 2 && widest < Duration::from_millis(300), "{copies} copies, {widest:?}");
 }
+
+/// A program fills its heap for 10 s, twice as fast as one backup's disk. Returns the fewest current copies meanwhile.
+fn fill_beside_a_slow_disk(output: Vec<bytes::Bytes>) -> usize {
+    let (mut group, mut fewest) = (Group::new(Durability::Disk), 3);
+    group.slow_disks[2].per_entry = Duration::from_millis(80);
+    let (end, mut last_cut) = (group.now + Duration::from_secs(10), group.now);
+    while group.now < end {
+        if group.now >= last_cut + group.replicas[0].epoch_spacing().max(Duration::from_millis(40)) {
+            let (payload, output) = (vec![7; 1 << 20], output.clone());
+            group.replicas[0].propose(Epoch { payload, synced: false, is_reported: false, output });
+            last_cut = group.now;
+        }
+        group.wait(Duration::from_millis(5));
+        fewest = fewest.min(group.replicas[0].status().current_voters());
+    }
+    fewest
+}
+
+#[test]
+fn a_program_waits_for_its_slower_backup_only_until_it_has_clients() {
+    assert_eq!([vec![], vec![vec![0; 40].into()]].map(fill_beside_a_slow_disk), [3, 2]);
+}
+
+#[test]
+fn a_backup_of_a_service_that_only_computes_knows_that_no_client_waits() {
+    let mut group = Group::new(Durability::Disk);
+    group.work(Duration::from_secs(3));
+    assert!(!group.replicas[1].has_clients(group.now));
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use budget::Lag;
 use budget::settings::copies::LONGEST_SPACING;
+use budget::settings::lag::{STRAINED_AFTER, STRAINED_BY};
 use detector::settings::replica::{OVERDUE, SKEW};
 use state::Moment;
 use wire::NodeId;
@@ -69,6 +70,8 @@ pub(super) struct Feed {
     /// The log's end at some moment, to time how long the replica takes to get there.
     goal: Option<(u64, Moment)>,
     keeps_up: bool,
+    /// It is current and at work, but would not stay so at this pace.
+    pub is_strained: bool,
     pub is_prompt: bool,
     /// When it was last seen not to be.
     pub slow_at: Option<Moment>,
@@ -110,6 +113,7 @@ impl Feed {
             check_interval: FIRST_CHECK,
             goal: None,
             keeps_up: false,
+            is_strained: false,
             is_prompt: true,
             slow_at: None,
             is_expected: true,
@@ -220,6 +224,9 @@ impl Feed {
         self.is_expected = is_alive && answers_within(3 * OVERDUE);
         let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
+        let is_late = |(_, set)| now >= set + STRAINED_AFTER && self.heard > Some(set);
+        let lacking = || local.log().bytes_between(self.stored.max(local.log().base().index), last);
+        self.is_strained = current && self.goal.is_some_and(is_late) && lacking() >= STRAINED_BY;
         self.copies_in_vain = if current { 0 } else { self.copies_in_vain };
         self.lag.review(now, last, self.stored);
         match current {

@@ -10,6 +10,7 @@ mod witness;
 
 use std::time::Duration;
 
+use budget::settings::copies::LONGEST_SPACING;
 use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
@@ -45,6 +46,8 @@ pub(crate) struct Primary {
     opening: u64,
     running: bool,
     has_epochs: bool,
+    /// Whether any of those has had packets.
+    has_clients: bool,
     /// Set once it leads on without a program.
     caretaker_until: Option<Moment>,
     isolated: bool,
@@ -70,6 +73,7 @@ impl Primary {
             opening,
             running: false,
             has_epochs: false,
+            has_clients: false,
             caretaker_until: None,
             isolated: false,
             has_disk: true,
@@ -135,6 +139,10 @@ impl Primary {
         if !self.has_epochs {
             return (local.disk.last_sync_took / 8).min(LONGEST_GATHERING);
         }
+        // As while a new server fills its heap. Nobody gains if that is over before it has all of its copies.
+        if !self.has_clients && self.feeds.iter().any(|feed| feed.is_strained && local.wants(feed.node)) {
+            return LONGEST_SPACING;
+        }
         let is_alone = |feed: &Feed| reachable(&self.feeds).all(|node| node == feed.node);
         let wanted = |feed: &&Feed| local.wants(feed.node) && !is_alone(feed);
         let spacings = self.feeds.iter().map(|feed| (feed, feed.epoch_spacing(local)));
@@ -152,7 +160,7 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        self.has_epochs = true;
+        (self.has_epochs, self.has_clients) = (true, self.has_clients || !epoch.output.is_empty());
         self.uncut.note_cut();
         if self.succession.is_near() {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
