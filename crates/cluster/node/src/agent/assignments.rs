@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use axum::http::Method;
 use control::fleet::{Placement, Service};
 use control::https::Connection;
 use control::store::{Session, keys};
+use control::versions::Versions;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::{Assignment, RecordState};
@@ -125,7 +126,6 @@ async fn remove_if_unwanted(
         }
     };
     if unwanted && !agent.ask(move |node| Ok(node.is_recovering_from(id))).await? {
-        // The last release's etcd doesn't tell a node that.
         let may_keep = lives_on && is_drained(agent.name, session).await.is_ok_and(|it| !it);
         let remove = move |node: &crate::Node| match chosen {
             Some(chosen) => node.remove_after_recovery(id, chosen),
@@ -139,6 +139,8 @@ async fn remove_if_unwanted(
 }
 
 async fn is_drained(node: NodeId, session: &Session) -> Result<bool> {
+    let versions = session.get::<Versions>(keys::VERSIONS).await?;
+    ensure!(versions.is_some_and(|it| it.tells_of_leave()), "the last release's etcd doesn't tell");
     Ok(session.revision_of(&keys::DRAINS.key(node)).await? != 0)
 }
 
