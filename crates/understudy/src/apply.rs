@@ -21,9 +21,10 @@ use crate::program::{Inputs, scratch_blobs};
 use crate::references::{Reference, ReferenceKeys};
 use crate::rollout::{Pace, Place, Rollout, Step, require_no_restart};
 use crate::run::ServiceOptions;
-use crate::system_files;
+use crate::secrets::Secrets;
 use crate::text_file::read_lines;
 use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options, lacks_its_files};
+use crate::{reloads, system_files};
 
 /// Run the services in a file that don't exist yet, and update those whose lines have changed
 #[derive(clap::Args)]
@@ -190,13 +191,13 @@ async fn compare(
     cluster: &Cluster,
     fleet: &Fleet,
     entries: &mut [Entry],
-    Arguments { overrides, refresh_system, .. }: &Arguments,
+    Arguments { overrides, refresh_system, allow_restart, .. }: &Arguments,
     inputs: &mut Inputs,
     blobs: &BlobStore,
 ) -> Result<Specs> {
     let running =
         Services::from_iter(fleet.services.values().filter(|it| !it.is_pending()).map(|it| (it.name, it)));
-    let mut differing = Vec::new();
+    let (mut differing, mut secrets) = (Vec::new(), Secrets::new(cluster, blobs));
     for entry in entries {
         overrides.paths.apply_to(&mut entry.spec.named_paths);
         let (place, name) = (&entry.place, entry.options.name);
@@ -204,6 +205,7 @@ async fn compare(
             Some(service)
                 if service.spec != SpecDigest::of(&entry.spec)
                     || !entry.references.is_empty()
+                    || !entry.options.secrets().is_empty()
                     || *refresh_system
                     || !overrides.overwrite.is_empty() =>
             {
@@ -214,10 +216,16 @@ async fn compare(
                  `understudy spec --show-env` does",
                 entry.references[0].variable
             ),
-            _ => ensure!(
-                entry.files.is_none(),
-                "{place}: there is no {name} to have those --files: name them with --image or --copy"
-            ),
+            _ => {
+                ensure!(
+                    entry.files.is_none(),
+                    "{place}: there is no {name} to have those --files: name them with --image or --copy"
+                );
+                secrets
+                    .lay(&entry.options.secrets(), None, &mut entry.spec)
+                    .await
+                    .with_context(|| place.clone())?
+            }
         }
     }
     let old_specs = cluster.specs(differing.iter().map(|(service, _)| *service)).await?;
@@ -225,7 +233,8 @@ async fn compare(
     fetch_listings(cluster, fleet, pairs, blobs).await;
     // Many services go from one list of files to the same other.
     let (began, mut listings) = (Instant::now(), BTreeMap::new());
-    let keys = ReferenceKeys::of(cluster).await?;
+    // Once one service needs a restart that is not allowed, the whole file is refused.
+    let (keys, mut may_spare) = (ReferenceKeys::of(cluster).await?, !allow_restart);
     for (service, Entry { place, options, files, references, spec }) in differing {
         let old = &old_specs[&service.spec];
         let compared = async {
@@ -243,6 +252,7 @@ async fn compare(
             {
                 cluster.fetch_blob(fleet, service, listing, blobs).await?;
             }
+            secrets.lay(&options.secrets(), Some((fleet, service, old)), spec).await?;
             match listings.entry((old.program.listing, spec.program.listing)) {
                 btree_map::Entry::Occupied(known) => spec.program.listing = *known.get(),
                 btree_map::Entry::Vacant(unknown) => {
@@ -258,6 +268,9 @@ async fn compare(
         spec.named_paths = NamedPaths { keep: old.named_paths.keep.clone(), ..NamedPaths::default() };
         [&options.paths, &overrides.paths].into_iter().for_each(|it| it.apply_to(&mut spec.named_paths));
         overrides.apply_to(old, spec, lacks_its_files(fleet, service));
+        reloads::spare_restart(old, spec, blobs).with_context(|| place.clone())?;
+        may_spare =
+            may_spare && reloads::spare_needless_restart(cluster, (fleet, service), old, spec, blobs).await;
     }
     Ok(old_specs)
 }
@@ -295,6 +308,7 @@ async fn show(
             () if outdated.restarts(fleet) => {
                 ("restart", "would restart, and lose its memory and connections")
             }
+            () if outdated.reloads() => ("reload", "would get new files, with no restart"),
             () if old.same_program(spec) || service.is_idle() => {
                 ("update", "would be updated, with no restart")
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use control::time::Time;
 use image::BlobStore;
 use image::listing::unstow;
 use model::{CopiedFile, ServiceSpec};
@@ -85,6 +86,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--pid-file", program.pid_file.clone()),
         ("--refresh-system", program.tree.map(|tree| format!("{:.12}", tree.to_string()))),
         ("--release", paths(&spec.named_paths.release)),
+        ("--reload", spec.reload.map(|signal| signal.to_string())),
         ("--replicas", Some((spec.replicas as usize).to_string())),
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),
@@ -105,6 +107,9 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         .filter_map(|(name, value)| Some((name.to_owned(), value?)))
         .chain(variables)
         .chain(sysctls)
+        .chain(program.secrets.iter().map(|it| {
+            (format!("--secret at {}", it.path), format!("{} of {}", it.name, Time(it.version.time)))
+        }))
         .chain(spec.labels.0.iter().map(|(key, value)| (format!("--label {key}"), value.clone())))
         .collect()
 }

@@ -6,6 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use clap::error::ErrorKind;
+use model::SecretFile;
+use state::ContentHash;
 
 use crate::program::only_after_dashes;
 use crate::references::Reference;
@@ -58,7 +60,11 @@ fn continued(text: &str) -> Option<&str> {
 
 /// What `--files` calls a program's image and copies.
 pub fn files_id(program: &model::ProgramSpec) -> Option<String> {
-    program.listing.map(|listing| format!("{:.16}", listing.to_string()))
+    // It must confirm no guess of a secret.
+    let salted = |id: ContentHash, it: &SecretFile| {
+        ContentHash(blake3::keyed_hash(&id.0, &it.version.salt.to_le_bytes()).into())
+    };
+    program.listing.map(|listing| format!("{:.16}", program.secrets.iter().fold(listing, salted).to_string()))
 }
 
 /// A shell's quotation would go on over several lines, and so would one that was left open by mistake. So words

@@ -44,6 +44,7 @@ mod publish;
 mod reclaim;
 mod recover;
 mod references;
+mod reloads;
 mod renew;
 mod restore;
 mod retention;
@@ -54,6 +55,7 @@ mod rollout;
 mod route;
 mod run;
 mod sandbox;
+mod secrets;
 mod selector;
 mod spec;
 mod status;
@@ -128,6 +130,7 @@ enum Command {
     Restart(lifecycle::Arguments),
     Update(update::Arguments),
     Rm(rm::Arguments),
+    Secret(secrets::Arguments),
     #[command(visible_alias = "ps")]
     Status(status::Arguments),
     Top(top::Arguments),
@@ -239,6 +242,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Logs(arguments) => logs::main(&home()?, arguments),
         Command::Cp(arguments) => cp::main(&home()?, arguments),
         Command::Dump(arguments) => dump::main(&home()?, arguments),
+        Command::Secret(arguments) => secrets::main(&home()?, arguments),
         Command::Kill(arguments) => kill::main(&home()?, arguments),
         Command::Stop(arguments) => lifecycle::stop(&home()?, arguments),
         Command::Start(arguments) => lifecycle::main(&home()?, Change::Start, arguments),

@@ -137,7 +137,7 @@ pub async fn require_as_brought(
     Ok(())
 }
 
-async fn is_as_brought(
+pub async fn is_as_brought(
     cluster: &Cluster,
     name: ServiceName,
     file: &CopiedFile,

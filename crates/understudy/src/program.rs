@@ -127,7 +127,7 @@ impl ProgramOptions {
             self.user == user_option(other),
             "its files belong to its user, so --user can't change beside --files: name them with --image or --copy"
         );
-        let ProgramSpec { user, hard_links, listing, whole_base, image, origins, mut env, .. } =
+        let ProgramSpec { user, hard_links, listing, whole_base, image, origins, secrets, mut env, .. } =
             other.clone();
         let asked = image.clone().unwrap_or_default();
         env.retain(|pair| asked.env.contains(pair));
@@ -143,6 +143,7 @@ impl ProgramOptions {
             whole_base,
             image,
             origins,
+            secrets,
             ..ProgramSpec::default()
         };
         self.complete(base, inputs)

@@ -8,6 +8,7 @@ use control::health::State;
 use control::home::Home;
 use control::size::parse_size;
 use image::BlobStore;
+use sandbox::Signal;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::health_options::HealthArguments;
@@ -15,6 +16,7 @@ use crate::operator::{cell, with_cluster};
 use crate::overrides::PathOptions;
 use crate::program::{Inputs, ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
+use crate::secrets::{self, SecretOption, Secrets, Wanted};
 
 /// Run a program as a service, and return once all of its replicas hold it
 #[derive(clap::Args)]
@@ -64,7 +66,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "stop_cmd"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "stop_cmd", "secret", "reload"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -100,6 +102,13 @@ pub struct Policies {
     /// Run this line of shell at each stop, restart and update, before the stop signal; or none [default: none]
     #[arg(long, value_name = "COMMAND", value_parser = parse_stop_command)]
     stop_cmd: Option<String>,
+    /// Give it a secret as a file, which `understudy secret set` renews with no restart; repeatable. `none` takes away
+    /// the earlier ones
+    #[arg(long, value_name = "NAME:PATH", value_parser = secrets::parse_option)]
+    pub secret: Vec<SecretOption>,
+    /// Bring changed secrets and copies in while it runs, and send it this signal; or none [default: none]
+    #[arg(long, value_name = "SIGNAL", value_parser = parse_reload)]
+    reload: Option<u8>,
     /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away
     #[arg(long, value_name = "KEY=VALUE", value_parser = model::Labels::parse_pair)]
     label: Vec<(String, String)>,
@@ -114,6 +123,7 @@ impl Policies {
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
         spec.archive = self.archive.or(spec.archive).filter(|it| !it.is_zero());
         spec.stop_command = self.stop_cmd.clone().or(spec.stop_command.take()).filter(|it| it != "none");
+        spec.reload = self.reload.or(spec.reload).filter(|it| *it != 0);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
@@ -137,6 +147,11 @@ impl ServiceOptions {
         Ok(spec)
     }
 
+    /// A spec lacks them until the cluster has been asked.
+    pub fn secrets(&self) -> Vec<Wanted> {
+        Wanted::all(&[], &self.policies.secret)
+    }
+
     pub fn to_launch<'a>(&self, spec: &'a ServiceSpec) -> Launch<'a> {
         Launch { name: self.name, spec, reserve: self.policies.reserve.unwrap_or(0), address: self.address }
     }
@@ -145,10 +160,10 @@ impl ServiceOptions {
 pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
-    let spec = service.to_spec(&mut Inputs::default(), &blobs)?;
-    let launch = service.to_launch(&spec);
+    let mut spec = service.to_spec(&mut Inputs::default(), &blobs)?;
     let status = with_cluster(home, async |cluster| {
-        let mut outcome = None;
+        Secrets::new(cluster, &blobs).lay(&service.secrets(), None, &mut spec).await?;
+        let (launch, mut outcome) = (service.to_launch(&spec), None);
         cluster.launch(&[launch], &blobs, |(_, status)| outcome = Some(status)).await?;
         outcome.context("nothing was started")?
     })?;
@@ -174,6 +189,13 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         .iter()
         .zip(listeners)
         .try_for_each(|(ports, listener)| publish::spawn(home, name, *ports, listener))
+}
+
+/// Zero stands for none.
+fn parse_reload(text: &str) -> Result<u8, &'static str> {
+    let signal = text.parse::<Signal>().ok().filter(|it| ![Signal::SIGKILL, Signal::SIGSTOP].contains(it));
+    let number = if text == "none" { Some(0) } else { signal.map(|it| it.number() as u8) };
+    number.ok_or("give a signal that the program handles, such as HUP, or none")
 }
 
 fn parse_stop_command(text: &str) -> Result<String, String> {

@@ -14,6 +14,7 @@ use crate::fleet_file::{self, files_id};
 use crate::operator::{print_json, with_cluster};
 use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
 use crate::references::ReferenceKeys;
+use crate::secrets::{Secrets, Wanted};
 use crate::selector::Selector;
 use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options};
 
@@ -66,12 +67,18 @@ pub fn main(home: &Home, Arguments { name, selector, show_env, json }: Arguments
         fetch_listings(cluster, &fleet, pairs, &blobs).await;
         let keys = if show_env { None } else { Some(ReferenceKeys::of(cluster).await?) };
         let mut objects = Vec::new();
+        let mut secrets = Secrets::new(cluster, &blobs);
         for (service, mut new) in services.iter().zip(rebuilt) {
             let held = &specs[&service.spec];
             if let Some(new) = &mut new
+                && secrets
+                    .lay(&Wanted::all(&held.program.secrets, &[]), Some((&fleet, service, held)), new)
+                    .await
+                    .is_ok()
                 && keep_unchanged_files(cluster, &fleet, service, held, new, &blobs).await.is_ok()
             {
-                new.program.tree = held.program.tree;
+                (new.program.tree, new.program.files_at_start) =
+                    (held.program.tree, held.program.files_at_start);
                 new.overrides.clone_from(&held.overrides);
                 keep_unchanged_options(held, new);
             }
@@ -126,6 +133,7 @@ fn words(
         named_paths,
         archive,
         stop_command,
+        reload,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -147,6 +155,7 @@ fn words(
     line.add("health-start-period", start_period.map(length));
     line.add("on-unhealthy", unusual(*on_unhealthy));
     line.add("stop-cmd", stop_command);
+    line.add("reload", reload);
     line.add("release", &named_paths.release);
     line.add("keep", &named_paths.keep);
     line.add_program(program, names_origins, keys.map(|keys| (keys, service.name)));
@@ -187,6 +196,8 @@ impl Line {
             identity: MachineIdentity { hostname, mac_address, sysctls },
             origins: Origins { image: image_name, copies, keeps_owners },
             is_staged,
+            secrets,
+            files_at_start: _,
             user: _,
             copies: _,
             hard_links: _,
@@ -214,6 +225,7 @@ impl Line {
         } else {
             self.add("files", files_id(program));
         }
+        self.add("secret", secrets.iter().map(|it| format!("{}:{}", it.name, it.path)));
         self.add("user", user_option(program));
         self.add("workdir", workdir.as_ref().filter(|_| *workdir != image.workdir));
         let variables = env.iter().filter(|pair| !image.env.contains(pair));

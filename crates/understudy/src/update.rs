@@ -20,14 +20,15 @@ use crate::overrides::{OverrideOptions, require_as_brought, require_pending_keep
 use crate::program::{Inputs, ProgramOptions, only_after_dashes, scratch_blobs};
 use crate::rollout::{CALLS_AT_ONCE, Pace, Place, Rollout, Step, require_no_restart};
 use crate::run::Policies;
+use crate::secrets::{Secrets, Wanted};
 use crate::selector::Selector;
-use crate::system_files;
+use crate::{reloads, system_files};
 
 /// Change a service's limits, command, environment, image or copies; it keeps its address and its files
 #[derive(clap::Args)]
 #[command(mut_arg("command", only_after_dashes))]
 #[command(after_help = "\
-What is not named stays as it is. Limits change at once. Anything else restarts the program, which takes --allow-restart.
+What is not named stays as it is. Limits change at once, and so do secrets, and with --reload copies. Anything else restarts the program, which takes --allow-restart.
 A new image or copy replaces the files that the old one brought. But once the program has written a file, only the
 paths change that --release has named.
 With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
@@ -87,8 +88,17 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let former = Vec::from_iter(arguments.selector.former(fleet));
         let (specs, mut revised) =
             (cluster.specs(services.iter().chain(&former).copied()).await?, Vec::new());
-        let mut reviser =
-            Reviser { arguments: &arguments, cluster, fleet, inputs, blobs: &blobs, began: Instant::now() };
+        let (secrets, may_spare) = (Secrets::new(cluster, &blobs), !allow_restart);
+        let mut reviser = Reviser {
+            arguments: &arguments,
+            cluster,
+            fleet,
+            inputs,
+            secrets,
+            may_spare,
+            blobs: &blobs,
+            began: Instant::now(),
+        };
         for service in &services {
             revised.push(reviser.revise(service, &specs[&service.spec]).await?);
         }
@@ -144,6 +154,7 @@ async fn update_one(
     let Step { service, old, new, reserve, .. } = *step;
     let outcome = match () {
         () if (new, reserve) == (old, service.reserve) => "has those options already",
+        () if step.reloads() && new.reload.is_some() => "is updated, and has been told to reload",
         () if new.same_program(old) => "is updated",
         () if service.is_staged() => "is updated, and still staged",
         () if service.intent.stopped => "is updated, and still stopped",
@@ -183,6 +194,9 @@ struct Reviser<'a> {
     cluster: &'a Cluster,
     fleet: &'a Fleet,
     inputs: Inputs,
+    secrets: Secrets<'a>,
+    /// Whether a restart would still be the only reason to refuse the command.
+    may_spare: bool,
     blobs: &'a BlobStore,
     began: Instant,
 }
@@ -194,7 +208,7 @@ impl Reviser<'_> {
         service @ Service { name, .. }: &Service,
         old: &ServiceSpec,
     ) -> Result<ServiceSpec> {
-        let &mut Self { arguments, cluster, fleet, ref mut inputs, blobs, began } = self;
+        let &mut Self { arguments, cluster, fleet, ref mut inputs, ref mut secrets, blobs, began, .. } = self;
         let Arguments { undo, refresh_system, unset, overrides, policies, program, .. } = arguments;
         let mut spec = match &service.history.previous_spec {
             _ if !undo => old.clone(),
@@ -223,6 +237,10 @@ impl Reviser<'_> {
             doubtful.join(", ")
         );
         spec.program = listing::stow(spec.program, blobs)?;
+        if !undo {
+            let wanted = Wanted::all(&old.program.secrets, &policies.secret);
+            secrets.lay(&wanted, Some((fleet, service, old)), &mut spec).await?;
+        }
         policies.apply_to(&mut spec)?;
         if *refresh_system {
             ensure!(
@@ -239,6 +257,9 @@ impl Reviser<'_> {
         }
         overrides.paths.apply_to(&mut spec.named_paths);
         overrides.apply_to(old, &mut spec, lacks_its_files(fleet, service));
+        reloads::spare_restart(old, &mut spec, blobs)?;
+        self.may_spare = self.may_spare
+            && reloads::spare_needless_restart(cluster, (fleet, service), old, &mut spec, blobs).await;
         let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
         if !overrides.overwrite.is_empty() && spec.program.files() == old.program.files() && is_settled {
             require_as_brought(cluster, *name, &spec, &overrides.overwrite, blobs).await?;
@@ -339,9 +360,11 @@ pub fn keep_unchanged_options(old: &ServiceSpec, new: &mut ServiceSpec) {
     }
 }
 
-/// Whether the files of its last update were refused after its program had stopped.
+/// Whether the files of its last update were refused after their rehearsal.
 pub fn lacks_its_files(fleet: &Fleet, service: &Service) -> bool {
-    matches!(fleet.health(service).program(), ProgramState::Exited(exit) if exit.is_not_updated())
+    let health = fleet.health(service);
+    matches!(health.program(), ProgramState::Exited(exit) if exit.is_not_updated())
+        || health.refused_files().is_some()
 }
 
 fn is_unfinished(fleet: &Fleet, service: &Service) -> bool {

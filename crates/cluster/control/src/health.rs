@@ -286,6 +286,11 @@ impl<'a> Health<'a> {
         self.furthest_on().map_or(0, |replica| replica.revision)
     }
 
+    /// See [`model::Report::refused_files`].
+    pub fn refused_files(&self) -> Option<&str> {
+        self.furthest_on()?.refused_files.as_deref()
+    }
+
     pub fn failed_stop(&self) -> Option<&model::FailedStop> {
         self.furthest_on()?.failed_stop.as_ref()
     }

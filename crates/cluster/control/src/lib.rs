@@ -41,6 +41,7 @@ pub mod placement;
 pub mod reporting;
 pub mod routes;
 mod runtime;
+pub mod secret;
 pub mod size;
 pub mod status;
 pub mod store;

@@ -244,6 +244,7 @@ impl ServiceStatus {
                 if service.intent.stopped { "stopping" } else { "being updated or restarted" }.to_owned(),
             );
         }
+        reasons.extend(health.refused_files().map(str::to_owned));
         if service.is_staged() {
             reasons.push(match fleet.announcers.get(&service.id) {
                 Some(gateways) => format!("staged, though {} may still announce it", gateways.join(" and ")),

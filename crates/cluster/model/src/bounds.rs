@@ -117,6 +117,7 @@ impl Bounded for Report {
             stopped_process: _,
             killed_by: _,
             failed_stop,
+            refused_files,
             lacks_memory: _,
             warming_up: _,
             is_excused: _,
@@ -134,6 +135,7 @@ impl Bounded for Report {
             changing: _,
             disk_warnings: _,
         } = self;
+        refused_files.bound(cuts);
         failed_stop.iter_mut().for_each(|it| it.what.bound(cuts));
         [generation, revision, differences].into_iter().for_each(|figure| cuts.figure(figure));
         [holding, disk_error, obstacle, throttled].into_iter().for_each(|text| text.bound(cuts));

@@ -36,7 +36,7 @@ pub use report::{
 pub use signature::Signature;
 pub use spec::{
     Account, CopiedContent, CopiedFile, Durability, Fifo, ImageDefaults, OnUnhealthy, Origins, ProgramSpec,
-    RestartPolicy, ServiceSpec, Stdin, User,
+    RestartPolicy, SecretFile, SecretVersion, ServiceSpec, Stdin, User,
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;

@@ -18,6 +18,9 @@ pub struct Overrides {
     pub overwrite: Vec<String>,
     /// In a rollout's undo, this has what the failed release added and has written.
     pub keep: Vec<String>,
+    /// The paths of the secrets that it takes away.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub release: Vec<String>,
     /// Means nothing. Release 0.3 set it, and a spec that lost it would no longer have its digest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     disregards_logs: bool,
@@ -27,7 +30,7 @@ impl Overrides {
     /// It repeats what `saved` keeps, since a control daemon of release 0.3 would drop that, and pass on the rest.
     pub fn new(overwrite: Vec<String>, saved: &NamedPaths) -> Self {
         let keep = saved.keep.iter().filter(|it| !overwrite.contains(it)).cloned().collect();
-        Self { overwrite, keep, disregards_logs: false }
+        Self { overwrite, keep, release: Vec::new(), disregards_logs: false }
     }
 }
 
@@ -48,10 +51,11 @@ pub enum FileRule<'a> {
 
 impl FileRules {
     /// An `--overwrite` suspends a saved `--keep` of the same path.
-    pub fn new(saved: &NamedPaths, Overrides { overwrite, keep, .. }: &Overrides) -> Self {
+    pub fn new(saved: &NamedPaths, Overrides { overwrite, keep, release, .. }: &Overrides) -> Self {
         let (mut named, overwrite) = (saved.clone(), BTreeSet::from_iter(overwrite.iter().cloned()));
         named.keep = &named.keep - &overwrite;
         named.keep.extend(keep.iter().cloned());
+        named.release.extend(release.iter().cloned());
         Self { named, overwrite }
     }
 

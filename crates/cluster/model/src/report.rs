@@ -29,6 +29,9 @@ pub struct Report {
     pub killed_by: Option<u64>,
     #[serde(default)]
     pub failed_stop: Option<FailedStop>,
+    /// Why the program runs on with its old files, though `revision` was to bring others.
+    #[serde(default)]
+    pub refused_files: Option<String>,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.

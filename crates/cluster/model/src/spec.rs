@@ -42,6 +42,9 @@ pub struct ServiceSpec {
     /// A line of shell, which the stop signal waits for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_command: Option<String>,
+    /// The number of the signal by which a running program is told of new files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reload: Option<u8>,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -69,6 +72,8 @@ impl ServiceSpec {
             ("--stdin", self.program.stdin.is_some()),
             ("--stop-cmd", self.stop_command.is_some()),
             ("--staged", self.program.is_staged),
+            ("--secret", !self.program.secrets.is_empty()),
+            ("--reload", self.reload.is_some() || self.program.files_at_start.is_some()),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -80,7 +85,9 @@ impl ServiceSpec {
 
     /// For the update that brings the program's files.
     pub fn file_rules(&self) -> crate::FileRules {
-        crate::FileRules::new(&self.named_paths, &self.overrides)
+        let mut named = self.named_paths.clone();
+        named.release.extend(self.program.secrets.iter().map(|it| it.path.clone()));
+        crate::FileRules::new(&named, &self.overrides)
     }
 
     /// The operator's options, and with no check among them, the image's too.
@@ -91,16 +98,16 @@ impl ServiceSpec {
         }
     }
 
-    /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
+    /// Whether a running program can go from one to the other with no restart.
     pub fn same_program(&self, other: &Self) -> bool {
         let (one, other) = (&self.program, &other.program);
-        (&one.command, one.variables(), &one.workdir, one.user, one.files(), one.forbids_patches)
+        (&one.command, one.variables(), &one.workdir, one.user, one.files_for_restarts(), one.forbids_patches)
             == (
                 &other.command,
                 other.variables(),
                 &other.workdir,
                 other.user,
-                other.files(),
+                other.files_for_restarts(),
                 other.forbids_patches,
             )
             && one.stdin == other.stdin
@@ -160,6 +167,29 @@ pub struct ProgramSpec {
     /// It gets its files, and takes commands beside it, but is not run.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_staged: bool,
+    /// Their contents are among the `copies`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub secrets: Vec<SecretFile>,
+    /// Stands for `listing` where a restart is decided. An update whose files can come with no restart passes it on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files_at_start: Option<ContentHash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SecretFile {
+    pub name: String,
+    /// Absolute, and with no link in it.
+    pub path: String,
+    pub version: SecretVersion,
+}
+
+/// It tells nothing of the contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SecretVersion {
+    /// In milliseconds since 1970.
+    pub time: u64,
+    /// Random, and never printed.
+    pub salt: u64,
 }
 
 /// Where a program's files came from, on its operator's machine. Only `understudy spec` has a use for it.
@@ -292,6 +322,11 @@ impl ProgramSpec {
     /// Two specs have the same base if this is the same.
     pub fn files(&self) -> [Option<ContentHash>; 2] {
         [self.listing, self.tree]
+    }
+
+    /// A running program goes on from one spec to another only if this is the same.
+    pub fn files_for_restarts(&self) -> (ContentHash, Option<ContentHash>) {
+        (self.files_at_start.or(self.listing).unwrap_or(ContentHash([0; 32])), self.tree)
     }
 
     /// The feature of a node whose Linux runs 32-bit programs. No program sees it.

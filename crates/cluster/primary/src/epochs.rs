@@ -85,6 +85,7 @@ impl<S: Sandbox> Primary<S> {
         let open = self.open();
         self.hear_progress(began);
         let (mut cut, is_reported) = self.cut_with_records(began, index)?;
+        self.finish_reload();
         self.waits.note_cut(index, cut.ended);
         if cut.differences > 0 {
             tracing::error!(cut.differences, "the scrub found and repaired unnoticed changes");

@@ -12,6 +12,7 @@ use crate::health::Health;
 use crate::life::{FIRST_RESTART_DELAY, Life};
 use crate::machines::Origins;
 use crate::records::{self, LogTail};
+use crate::reloads::Reload;
 use crate::{DiskUse, Sandbox};
 
 /// What operators may see of the program, once its epoch is committed.
@@ -22,6 +23,7 @@ pub struct Visible {
     pub revision: u64,
     pub killed_by: Option<u64>,
     pub failed_stop: Option<FailedStop>,
+    pub refused_files: Option<String>,
     /// Unknown to a new primary until its first cut.
     pub disk: DiskUse,
 }
@@ -39,6 +41,8 @@ pub(crate) struct Ledger<F> {
     pub has_spoken: bool,
     pub killed_by: Option<u64>,
     pub failed_stop: Option<FailedStop>,
+    pub reload: Option<Reload<F>>,
+    pub refused_files: Option<String>,
     /// When the program last started, or this primary did.
     pub started_at: Moment,
     pub restart_delay: Duration,
@@ -63,6 +67,9 @@ impl<F> Ledger<F> {
             has_spoken: records::has_spoken(saved),
             killed_by: records::killed_by(saved).filter(|_| !record.is_of_another(assignment.service)),
             failed_stop: records::failed_stop(saved).filter(|_| !record.is_of_another(assignment.service)),
+            reload: None,
+            refused_files: records::refused_files(saved)
+                .filter(|_| !record.is_of_another(assignment.service)),
             started_at: now,
             restart_delay: FIRST_RESTART_DELAY,
             wall_clock: S::wall_clock,
@@ -76,8 +83,17 @@ impl<F> Ledger<F> {
 
     pub fn visible(&self, disk: DiskUse) -> Visible {
         let (state, log_end) = (self.life.state(), self.log.end());
-        let (killed_by, failed_stop) = (self.killed_by, self.failed_stop.clone());
-        Visible { state, log_end, revision: self.record.revision, killed_by, failed_stop, disk }
+        let (killed_by, failed_stop, refused_files) =
+            (self.killed_by, self.failed_stop.clone(), self.refused_files.clone());
+        Visible {
+            state,
+            log_end,
+            revision: self.record.revision,
+            killed_by,
+            failed_stop,
+            refused_files,
+            disk,
+        }
     }
 
     pub fn set_spec(&mut self, spec: ServiceSpec) {
@@ -116,6 +132,7 @@ impl<F> Ledger<F> {
         }
         records::set_killed_by(records, self.killed_by);
         records::set_failed_stop(records, self.failed_stop.as_ref());
+        records::set_refused_files(records, self.refused_files.as_deref());
         let stop = self.life.stop().map(|stop| &stop.saved);
         if std::mem::replace(&mut self.is_stop_saved, stop.is_some()) || stop.is_some() {
             records::set_stop(records, stop);

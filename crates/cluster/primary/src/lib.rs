@@ -30,6 +30,7 @@ mod operator;
 mod promotion;
 mod receipts;
 pub mod records;
+mod reloads;
 mod ring;
 mod sandbox;
 mod scrub;

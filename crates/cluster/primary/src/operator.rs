@@ -117,6 +117,7 @@ impl<F> Ledger<F> {
                 };
                 match requests.unanswered.remove(ticket) {
                     Some(question) => requests.held.push_back((index, question, outcome)),
+                    None if self.awaits_reload(*ticket) => self.note_reload(records, outcome),
                     None => self.note_answer(records, *ticket, outcome),
                 }
             }

@@ -25,6 +25,7 @@ const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
 const KILLED_BY: RecordKey = RecordKey { kind: Kind(171), id: 0, part: 0 };
 const FAILED_STOP: RecordKey = RecordKey { kind: Kind(172), id: 0, part: 0 };
+const REFUSED_FILES: RecordKey = RecordKey { kind: Kind(173), id: 0, part: 0 };
 /// A recovery's successor, and the id by which the other records know the service.
 const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
 /// It is empty, and is there if the last recovery found that the program fails on every try.
@@ -154,6 +155,19 @@ pub(crate) fn set_failed_stop(records: &mut (impl RecordSource + RecordSink), fa
             records.put(FAILED_STOP, &postcard::to_stdvec(failure).expect("plain data serializes"))
         }
         None => records.delete(FAILED_STOP),
+    }
+}
+
+/// See [`model::Report::refused_files`].
+pub fn refused_files(records: &dyn RecordSource) -> Option<String> {
+    Some(String::from_utf8_lossy(records.records(REFUSED_FILES.kind).next()?.1).into_owned())
+}
+
+pub(crate) fn set_refused_files(records: &mut (impl RecordSource + RecordSink), reason: Option<&str>) {
+    match reason {
+        _ if reason == refused_files(records).as_deref() => {}
+        Some(reason) => records.put(REFUSED_FILES, reason.as_bytes()),
+        None => records.delete(REFUSED_FILES),
     }
 }
 

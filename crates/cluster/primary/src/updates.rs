@@ -77,6 +77,7 @@ pub(crate) enum Step {
     Kill,
     Rebase,
     Widen,
+    Reload,
 }
 
 impl<S: Sandbox> Primary<S> {
@@ -84,6 +85,7 @@ impl<S: Sandbox> Primary<S> {
     pub fn is_changing(&self) -> bool {
         matches!(self.life(), Life::Starting)
             || self.life().stop().is_some()
+            || self.ledger.reload.is_some()
             || self.committed.revision != self.ledger.record.revision
     }
 
@@ -92,7 +94,7 @@ impl<S: Sandbox> Primary<S> {
     pub(crate) fn takes_revisions_after(&self) -> Option<u64> {
         let pending = self.life().stop().filter(|stop| stop.setup.is_some());
         let latest = pending.map_or(self.ledger.record.revision, |stop| stop.saved.intent.revision);
-        (!matches!(self.life(), Life::Starting)).then_some(latest)
+        (!matches!(self.life(), Life::Starting) && self.ledger.reload.is_none()).then_some(latest)
     }
 
     /// Carries a revision out at once if the program can go on. Otherwise it begins a stop, or replaces what is to
@@ -103,7 +105,8 @@ impl<S: Sandbox> Primary<S> {
         let ledger = &mut self.ledger;
         ledger.changed = true;
         // Once the old program has been told to end, any replica must be able to start the new one.
-        if self.sandbox.has_program() && spec.program.files() != ledger.spec.program.files() {
+        let has_new_files = self.sandbox.has_program() && spec.program.files() != ledger.spec.program.files();
+        if has_new_files {
             self.sandbox.require_files(&setup);
         }
         let must_end = intent.stopped || intent.run > ledger.record.run || !spec.same_program(&ledger.spec);
@@ -127,6 +130,8 @@ impl<S: Sandbox> Primary<S> {
             if let Life::Stopping(_) = self.life() {
                 return Ok(());
             }
+        } else if has_new_files {
+            self.begin_reload(Revision { intent, spec, setup })?;
         } else {
             self.apply(Revision { intent, spec, setup });
         }
@@ -213,6 +218,7 @@ impl<S: Sandbox> Primary<S> {
     /// Makes a revision the present one. Its command takes effect at the program's next start.
     fn apply(&mut self, Revision { intent, spec, setup }: Revision<S::Setup>) {
         (self.ledger.record.revision, self.ledger.record.run) = (intent.revision, intent.run);
+        self.ledger.refused_files = None;
         self.ledger.set_spec(spec);
         if self.sandbox.has_program() {
             self.sandbox.reconfigure(setup);
@@ -291,12 +297,18 @@ impl<F> Ledger<F> {
                 paths.iter().for_each(|path| self.remark(records, &format!("{path:?} is not updated")));
                 return self.set_spec(spec);
             }
-            Outcome::Refused(cause) => cause,
-            Outcome::Objections(lines) => lines.join("; "),
-            _ => "its sandbox gave no reason".to_owned(),
+            refusal => refusal_in(refusal),
         };
-        self.record.revision = stop.saved.intent.revision;
+        (self.record.revision, self.refused_files) = (stop.saved.intent.revision, None);
         self.fail(records, format!("{}: {cause}", Exit::NOT_UPDATED));
+    }
+}
+
+pub(crate) fn refusal_in(outcome: Outcome) -> String {
+    match outcome {
+        Outcome::Refused(cause) => cause,
+        Outcome::Objections(lines) => lines.join("; "),
+        _ => "its sandbox gave no reason".to_owned(),
     }
 }
 

@@ -82,6 +82,12 @@ pub enum Operation {
         otherwise: Option<Vec<String>>,
         signal: u8,
     },
+    /// As [`Operation::Rebase`], beside a program that may be running, which gets the signal in the same instant. It is
+    /// refused if that would only end the program, or be ignored.
+    Reload {
+        listing: Listing,
+        signal: Option<u8>,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

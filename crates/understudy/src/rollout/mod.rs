@@ -118,6 +118,15 @@ impl Step<'_> {
         !self.old.same_program(self.new) && !self.service.is_idle()
     }
 
+    /// Whether it brings files to a program that goes on.
+    pub fn reloads(&self) -> bool {
+        self.has_new_files() && self.old.same_program(self.new) && !self.service.is_idle()
+    }
+
+    fn has_new_files(&self) -> bool {
+        self.old.program.files() != self.new.program.files()
+    }
+
     /// Whether an earlier command has asked for it.
     fn is_recorded(&self) -> bool {
         (&self.service.spec, self.service.reserve) == (&SpecDigest::of(self.new), self.reserve)
@@ -186,7 +195,8 @@ impl<'a> Rollout<'a> {
                 .map_err(|error| anyhow!("{place}{error:#}"))?;
         }
         self.earlier_trials(false).await?;
-        let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
+        let replaced =
+            Vec::from_iter(self.steps.iter().filter(|it| it.has_new_files() || !it.old.same_program(it.new)));
         let progress = progress_bar("checking".to_owned(), replaced.len() as u64);
         let rehearse = async |Step { place, service, old, new, .. }: &Step| {
             let objections = self.cluster.rehearse(self.fleet, service, (old, new), self.blobs).await;
@@ -251,7 +261,8 @@ impl<'a> Rollout<'a> {
             || step.is_retrial()
             || !service.is_idle() && step.is_recorded()
             || self.fleet.may_be_running(service)
-                && (step.changes_checks() || is_well && (step.narrows() || self.pace.is_given()))
+                && (step.changes_checks()
+                    || is_well && (step.narrows() || step.reloads() || self.pace.is_given()))
     }
 
     /// Updates that are under way when one fails are seen through, and no other is begun. Gives what went wrong,

@@ -27,7 +27,7 @@ impl Step<'_> {
     /// Whether the service has not passed its last trial, and still has those options or is put at risk again.
     pub(super) fn is_retrial(&self) -> bool {
         let not_passed = self.service.history.probation.as_ref().filter(|it| it.verdict != Verdict::Passed);
-        let is_risky = self.starts_program() || self.changes_checks() || self.narrows();
+        let is_risky = self.starts_program() || self.changes_checks() || self.narrows() || self.reloads();
         let is_at_risk = not_passed.is_some_and(|it| is_risky || it.spec == SpecDigest::of(self.new));
         !self.service.is_idle() && (self.is_unsettled() || is_at_risk)
     }

@@ -109,6 +109,7 @@ impl Rollout<'_> {
         if step.old.program.files() != step.new.program.files() {
             spec.named_paths.clone_from(&step.new.named_paths);
             spec.overrides = Overrides::new(Vec::new(), &spec.named_paths);
+            spec.overrides.release = step.new.program.secrets.iter().map(|it| it.path.clone()).collect();
             let saved = spec.file_rules();
             if let Some(path) = step.new.overrides.overwrite.iter().find(|it| saved.keeps(it)) {
                 bail!("{path} was overwritten, and its --keep would leave it so");

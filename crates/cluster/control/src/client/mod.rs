@@ -23,6 +23,7 @@ mod replicas;
 mod resizing;
 mod resuming;
 mod revisions;
+mod secrets;
 mod specs;
 mod staging;
 mod survey;

@@ -8,6 +8,7 @@ use axum::http::Method;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use image::BlobStore;
+use image::listing::unstow;
 use model::ServiceSpec;
 use operations::{Outcome, RELEASE_HOLDS, TAKES_KEEP, TAKES_RELEASE, WAS_WRITTEN, WOULD_BE_DELETED};
 use state::ContentHash;
@@ -32,7 +33,8 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<Option<String>> {
         let are_new = old.program.files() != spec.program.files();
-        let needed = if are_new { files_of(spec, blobs)? } else { BTreeSet::new() };
+        let needed =
+            if are_new { files_to_send(fleet, service, (old, spec), blobs)? } else { BTreeSet::new() };
         if !needed.is_empty() {
             self.spread_tree(fleet, service, old, spec).await?;
             self.stock(fleet, service, &needed, blobs).await?;
@@ -112,8 +114,22 @@ impl Fleet {
     }
 }
 
-pub(super) fn files_of(spec: &ServiceSpec, blobs: &BlobStore) -> Result<BTreeSet<ContentHash>> {
-    Ok(image::listing::unstow(&spec.program, blobs)?.blobs_and_tree().collect())
+/// A node checks each of them. A program that goes on has its old ones, which may be a whole machine's for one new key.
+pub(super) fn files_to_send(
+    fleet: &Fleet,
+    service: &Service,
+    (old, new): (&ServiceSpec, &ServiceSpec),
+    blobs: &BlobStore,
+) -> Result<BTreeSet<ContentHash>> {
+    let files_of =
+        |spec: &ServiceSpec| anyhow::Ok(BTreeSet::from_iter(unstow(&spec.program, blobs)?.blobs_and_tree()));
+    let health = fleet.health(service);
+    let runs_old = health.revision() == service.intent.revision
+        && matches!(health.program(), model::ProgramState::Running { .. })
+        && health.refused_files().is_none();
+    let held =
+        if runs_old && old.same_program(new) { files_of(old).unwrap_or_default() } else { BTreeSet::new() };
+    Ok(&files_of(new)? - &held)
 }
 
 /// A line that is about a file begins with its path.

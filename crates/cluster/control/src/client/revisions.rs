@@ -12,7 +12,7 @@ use model::{Exit, Intent, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
-use super::rehearsal::files_of;
+use super::rehearsal::files_to_send;
 use super::{CALL_TIMEOUT, Cluster, POLL, Stock, persist, within};
 use crate::api::{Change, Revision};
 use crate::fleet::ahead::ADVICE;
@@ -101,11 +101,11 @@ impl Cluster {
             }
             are_new = old.program.files() != spec.program.files();
             self.spread_tree(fleet, service, &old, spec).await?;
-            replacement = (!old.same_program(spec)).then_some((old, spec));
             // An earlier update may be waiting for the same files.
             if are_new || fleet.health(service).revision() < service.intent.revision {
-                needed.extend(files_of(spec, blobs)?);
+                needed.extend(files_to_send(fleet, service, (&old, spec), blobs)?);
             }
+            replacement = (are_new || !old.same_program(spec)).then_some((old, spec));
         }
         let mut stock = match are_new && !needed.is_empty() {
             true => self.stock(fleet, service, &needed, blobs).await?,
@@ -140,6 +140,14 @@ impl Cluster {
             // Only a primary with a majority knows that a program needs no start.
             let was_to_start = matches!(change, Change::Start) && !has_started;
             if health.revision() >= intent.revision && (!was_to_start || health.is_serving()) {
+                let is_ours = matches!(change, Change::Update { .. }) && service.intent == intent;
+                if let Some(reason) = health.refused_files().filter(|_| is_ours) {
+                    let refusal = format!("{name} runs on as it was, since it {reason}");
+                    if let Some((old, _)) = replacement {
+                        self.go_back(fleet, service, old, reserve, blobs).await.context(refusal.clone())?;
+                    }
+                    bail!(refusal);
+                }
                 let probation = if health.is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
                 let reason = match health.program() {
                     // The control plane can't know that in time, so it leaves the start to this.

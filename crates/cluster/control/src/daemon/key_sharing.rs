@@ -20,7 +20,7 @@ use wire::{Credentials, Role};
 use crate::fleet::Fleet;
 use crate::https::{Connection, Failure};
 use crate::keyring::{ISSUED_FILE, Key, Keyring, SAVED_FILE};
-use crate::store::Session;
+use crate::store::{Session, keys};
 
 const EXCHANGE: &str = "/v1/spec-keys";
 /// Also how long a daemon has to answer.
@@ -81,7 +81,7 @@ impl SharedKeys {
     pub async fn resume(&self, session: &Session, fleet: &Fleet) -> Result<()> {
         if self.ring().current().is_none()
             && let Some(service) = fleet.services.values().next()
-            && let Some(value) = session.stored_spec(&service.spec).await?
+            && let Some(value) = session.stored(&keys::spec(&service.spec)).await?
             && let Err(error) = self.take_in(self.ring().that_sealed(&value)).await
         {
             tracing::warn!("{error:#}");

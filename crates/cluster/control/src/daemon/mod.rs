@@ -31,6 +31,7 @@ mod reclaiming;
 mod recovery;
 mod resealing;
 mod revisions;
+mod secrets;
 mod upkeep;
 mod view;
 

@@ -2,7 +2,7 @@
 
 use super::api::Api;
 use super::view::View;
-use super::{admission, backups, machines, networks, reclaiming, recovery, revisions};
+use super::{admission, backups, machines, networks, reclaiming, recovery, revisions, secrets};
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
@@ -34,6 +34,8 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/reclaimed/all", post(reclaiming::finish))
         .route("/v1/reclaimed/specs", get(reclaiming::without_specs).post(reclaiming::take_spec))
         .route("/v1/specs", post(revisions::spec))
+        .route("/v1/secrets", get(secrets::list).post(secrets::set).delete(secrets::remove))
+        .route("/v1/secrets/contents", post(secrets::contents))
         .route("/v1/drains", post(machines::drain).delete(machines::undrain))
         .route("/v1/networks", post(networks::add).delete(networks::remove))
         .route("/v1/cordons", post(machines::cordon).delete(machines::uncordon))

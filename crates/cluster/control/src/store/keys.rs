@@ -72,6 +72,8 @@ pub const VERSIONS: &str = "understudy/versions";
 pub const ASSIGNMENTS: &str = "understudy/assignments/";
 /// By digest, and [sealed](crate::keyring).
 pub const SPECS: &str = "understudy/specs/";
+/// By name. They lie among the specs, and so are sealed anew with those.
+pub const SECRETS: Folder = Folder("understudy/specs/secrets/");
 /// It is there while some member may still have a revision of a spec from before that was sealed.
 pub const PURGE_DUE: &str = "understudy/purge-due";
 

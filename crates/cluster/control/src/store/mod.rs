@@ -152,8 +152,8 @@ impl Session {
     }
 
     /// As etcd has it.
-    pub async fn stored_spec(&self, digest: &SpecDigest) -> Result<Option<Vec<u8>>> {
-        Ok(self.entry(&keys::spec(digest)).await?.map(|entry| entry.value().to_vec()))
+    pub async fn stored(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.entry(key).await?.map(|entry| entry.value().to_vec()))
     }
 
     pub async fn spec(&self, digest: &SpecDigest, ring: &Keyring) -> Result<Option<ServiceSpec>> {

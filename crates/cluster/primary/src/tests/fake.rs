@@ -94,6 +94,12 @@ impl Fake {
                     _ => ("rebase", None, Outcome::Kept(Vec::new())),
                 }
             }
+            Operation::Reload { .. } if kernel.command == WRITER => {
+                ("refuse files", None, Outcome::Refused("no".to_owned()))
+            }
+            Operation::Reload { signal, .. } => {
+                (if signal.is_some() { "reload" } else { "bring" }, None, Outcome::Kept(Vec::new()))
+            }
             _ => ("command", None, Outcome::Done),
         };
         if kernel.done.insert(id) {

@@ -68,6 +68,7 @@ fn outcome(bench: &mut Bench) -> String {
         state => format!("{state:?}"),
     };
     let failure = committed.failed_stop.map(|it| format!(" (script {} for {})", it.what, it.revision));
+    let failure = failure.or(committed.refused_files.map(|reason| format!(" ({reason})")));
     format!("{history}: {state}{}", failure.unwrap_or_default())
 }
 
@@ -128,6 +129,33 @@ fn the_old_programs_stop_command_runs_once_and_its_failure_is_told_wherever_a_fa
         stopping,
         &format!("start deaf, script, widen, kill: {killed} (script failed for 2)"),
     );
+}
+
+fn reload(bench: &mut Bench) {
+    revise(&mut bench.assignment);
+    let ServiceSpec { program, reload, .. } = &mut bench.assignment.spec;
+    program.files_at_start = Some(program.files_for_restarts().0);
+    (program.listing, *reload) = (Some(ContentHash([bench.assignment.intent.revision as u8; 32])), Some(1));
+}
+
+#[test]
+fn a_reload_is_made_once_or_refused_and_ends_no_program_wherever_a_failover_comes() {
+    let steps = fail_over_at_each_step("old", reload, "start old, reload: Running { restarts: 0 }");
+    assert_eq!(steps, ["running"].into());
+    let refused = "start writer, refuse files: Running { restarts: 0 } (could not take its new files: no)";
+    fail_over_at_each_step(WRITER, reload, refused);
+}
+
+#[test]
+fn a_revision_waits_for_the_reload_before_it_and_brings_its_files_no_second_time() {
+    for turns in 1..6 {
+        let mut bench = with_client("old");
+        reload(&mut bench);
+        (0..turns).for_each(|_| bench.step(bench.now + SECOND));
+        start(&mut bench);
+        bench.pass(5 * SECOND);
+        assert_eq!(outcome(&mut bench), "start old, reload, terminate, start old: Running { restarts: 0 }");
+    }
 }
 
 #[test]

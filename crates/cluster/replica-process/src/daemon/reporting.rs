@@ -146,6 +146,10 @@ impl Daemon {
                 || records::failed_stop(service.image()),
                 |it| it.committed().failed_stop.clone(),
             ),
+            refused_files: primary.map_or_else(
+                || records::refused_files(service.image()),
+                |it| it.committed().refused_files.clone(),
+            ),
             unsupported_calls: sandbox.map_or_else(Vec::new, |it| it.unsupported_calls()),
             system_files_percent: None,
             foreign_files: primary.map_or_else(Vec::new, |it| it.foreign_files()),

@@ -7,7 +7,7 @@ mod sessions;
 mod stop_script;
 
 use abi::{SigInfo, Signal};
-use operations::{Event, Operation, OperationId, Outcome, Request};
+use operations::{Event, Listing, Operation, OperationId, Outcome, Request};
 use state::Table;
 
 use crate::call::Call;
@@ -124,6 +124,10 @@ impl Kernel {
             Operation::Rebase { listing } => {
                 self.as_root(host, |cx| fs::rebase(cx, listing)).unwrap_or_else(refusal)
             }
+            Operation::Reload { listing, signal } => {
+                let signal = signal.filter(|_| is_running && !self.is_staged() && !self.is_stopping());
+                self.reload(host, listing, signal.and_then(|number| Signal::new(number.into()).ok()))
+            }
             Operation::Adopt { address, hostname } => {
                 self.close_sessions(host);
                 self.forget_stop();
@@ -135,6 +139,20 @@ impl Kernel {
                 Outcome::Done
             }
         }
+    }
+
+    fn reload(&mut self, host: &mut dyn Host, listing: Listing, signal: Option<Signal>) -> Outcome {
+        let heeding = signal.map(|signal| (signal, self.main_processes_that_expect(host, signal)));
+        if let Some((signal, _)) = heeding.as_ref().filter(|(_, processes)| processes.is_empty()) {
+            return refusal(format!(
+                "its main process does not handle {signal:?}: name the server with --pid-file, or give another --reload"
+            ));
+        }
+        let outcome = self.as_root(host, |cx| fs::rebase(cx, listing)).unwrap_or_else(refusal);
+        if let (Outcome::Kept(_), Some((signal, processes))) = (&outcome, heeding) {
+            processes.into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
+        }
+        outcome
     }
 
     pub(crate) fn kill_all(&mut self) {

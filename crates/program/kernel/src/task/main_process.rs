@@ -126,7 +126,13 @@ impl Kernel {
         self.main_processes(host).into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
     }
 
-    pub(super) fn signal_from_outside(&mut self, pid: Pid, signal: Signal) {
+    pub(crate) fn main_processes_that_expect(&mut self, host: &mut dyn Host, signal: Signal) -> Vec<Pid> {
+        let mut main = self.main_processes(host);
+        main.retain(|&pid| self.tasks.leader(pid).is_some() && self.expects(pid, signal));
+        main
+    }
+
+    pub(crate) fn signal_from_outside(&mut self, pid: Pid, signal: Signal) {
         self.signal_process(pid, SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
     }
 

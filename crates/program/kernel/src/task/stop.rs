@@ -109,7 +109,7 @@ impl Kernel {
         }
     }
 
-    fn expects(&self, pid: Pid, signal: Signal) -> bool {
+    pub(super) fn expects(&self, pid: Pid, signal: Signal) -> bool {
         self.signals.action(pid, signal).handler != DEFAULT_HANDLER && !self.signals.is_ignored(pid, signal)
             || self.is_blocked(pid, signal)
     }

@@ -68,6 +68,12 @@ pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -
     Originals::default().add_copies(Owners::Program, program, std::slice::from_ref(copy), blobs)
 }
 
+/// Where a file of this name would go, if it were copied to `guest`.
+pub fn place_of_copy(program: &ProgramSpec, name: &str, guest: &str) -> io::Result<String> {
+    let copy = CopySpec { host: name.into(), guest: guest.to_owned() };
+    destination(program, &Manifest::again(program.copies.clone()), &copy, false)
+}
+
 /// Gives the program's user the copies that were made for a `former` one.
 pub fn hand_over_copies(program: &mut ProgramSpec, former: User) {
     let was_theirs =

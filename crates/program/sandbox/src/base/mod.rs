@@ -26,7 +26,9 @@ use trees::{Contents, SystemFolders};
 pub use self::accounts::{account_files, find_account_again, find_user};
 pub use self::changes::changes;
 pub(crate) use self::changes::system_changes;
-pub use self::copy::{CopyError, CopySpec, Originals, Owners, add_copy, hand_over_copies, list_files};
+pub use self::copy::{
+    CopyError, CopySpec, Originals, Owners, add_copy, hand_over_copies, list_files, place_of_copy,
+};
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;

@@ -16,6 +16,7 @@ mod moving_in;
 mod out_of_touch;
 mod overlapping;
 mod own_files;
+mod reloads;
 mod restores;
 mod rewinds;
 mod rollouts;

@@ -181,3 +181,40 @@ fn the_specs_of_0_3_are_sealed_once_no_daemon_can_go_back_and_outlast_the_loss_o
     assert_eq!(password(&cluster), format!("{SECRET}-2"));
     assert_eq!(in_etcd(&cluster, DATABASE), "");
 }
+
+#[test]
+fn a_secret_is_sealed_and_no_restored_or_wiped_etcd_takes_it_back_from_its_service() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let set = |number: u32| {
+        write(&cluster, "key", &format!("{SECRET}-{number}"));
+        eventually(&cluster, "secret set key key --healthy-for 0");
+    };
+    let assert_has = |number: u32| {
+        assert_eq!(eventually(&cluster, "apply -f fleet"), "0 started, 1 unchanged\n");
+        assert_eq!(cluster.ok("exec app -- cat /run/key"), format!("{SECRET}-{number}"));
+    };
+    set(1);
+    write(&cluster, "fleet", "app --secret key:/run/key -- sleep 600");
+    cluster.ok("apply -f fleet");
+    lost_etcd::back_up(&cluster);
+    set(2);
+    assert_eq!(in_etcd(&cluster, ""), "");
+    let logs =
+        cluster.lab.layout().machines().into_iter().flat_map(|it| fs::read_to_string(cluster.lab.log(it)));
+    logs.for_each(|log| assert!(!log.contains(SECRET) && !log.contains("90,113,55"), "{log}"));
+    cluster.ok("backup app --to backups");
+
+    lost_etcd::restore(&cluster);
+    await_value(|| cluster.status("app").reason, |it| it.as_ref().is_some_and(|it| it.contains("reclaim")));
+    lost_etcd::reclaim(&cluster);
+    assert_has(2);
+    assert!(cluster.ok("secret ls").contains("1 with another version"));
+
+    lost_etcd::wipe_and_reclaim(&cluster);
+    assert_has(2);
+    cluster.ok("rm app");
+    cluster.ok("restore app --from backups");
+    assert_has(2);
+    set(3);
+    assert_has(3);
+}

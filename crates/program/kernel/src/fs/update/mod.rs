@@ -1,7 +1,7 @@
 //! Bringing a service's files from one base to the next.
 //!
 //! An update is judged twice by the same [`rule`]: on a copy of the kernel while the program runs, and on the kernel
-//! itself once the program has stopped, since it may have written as it did. Then it is [made](mod@rebase) whole.
+//! itself just before it is made, since the program may have written meanwhile, or as it stopped. It is [made](mod@rebase) whole.
 
 mod caches;
 mod copies;

@@ -1,4 +1,4 @@
-//! Making an update, once the program has stopped. It changes all that it should, or nothing.
+//! Making an update, in one instant of the program's. It changes all that it should, or nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 

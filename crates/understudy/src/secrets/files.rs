@@ -1,0 +1,170 @@
+//! Laying secrets over a program's files. From then on each is a copy like any other, in its exports and backups too.
+
+use std::collections::{BTreeMap, btree_map};
+
+use anyhow::{Context, Result, bail, ensure};
+use control::client::Cluster;
+use control::fleet::{Fleet, Service};
+use control::secret::{Secret, parse_name};
+use image::{BlobStore, listing};
+use model::{CopiedContent, CopiedFile, ProgramSpec, SecretFile, ServiceSpec};
+use state::ContentHash;
+
+use crate::program::parse_path;
+
+/// `NAME:PATH`, or `none`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SecretOption {
+    At { name: String, path: String },
+    None,
+}
+
+pub fn parse_option(text: &str) -> Result<SecretOption, &'static str> {
+    match text.split_once(':') {
+        None if text == "none" => Ok(SecretOption::None),
+        None | Some((_, "")) => Err("write it as NAME:PATH, or none"),
+        Some((name, path)) => Ok(SecretOption::At { name: parse_name(name)?, path: parse_path(path)? }),
+    }
+}
+
+/// Which version of a secret a service gets.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Version {
+    Own,
+    /// etcd's, unless that has been restored or lost, and the service has a later one.
+    Latest,
+    /// The operator has just named it.
+    Stored,
+}
+
+#[derive(Clone, Debug)]
+pub struct Wanted {
+    pub name: String,
+    pub path: String,
+    pub version: Version,
+}
+
+impl Wanted {
+    /// What a program has already, and then what the options add to that.
+    pub fn all(own: &[SecretFile], options: &[SecretOption]) -> Vec<Self> {
+        let own = own.iter().filter(|_| !options.contains(&SecretOption::None));
+        let own = own.map(|it| Self { name: it.name.clone(), path: it.path.clone(), version: Version::Own });
+        let named = options.iter().filter_map(|it| match it.clone() {
+            SecretOption::At { name, path } => Some(Self { name, path, version: Version::Latest }),
+            SecretOption::None => None,
+        });
+        own.chain(named).collect()
+    }
+}
+
+/// For one command. A fleet names the same few secrets on thousands of lines.
+pub struct Secrets<'a> {
+    cluster: &'a Cluster,
+    blobs: &'a BlobStore,
+    stored: BTreeMap<String, Option<Secret>>,
+    laid: BTreeMap<String, (Option<ContentHash>, Vec<SecretFile>)>,
+}
+
+impl<'a> Secrets<'a> {
+    pub fn new(cluster: &'a Cluster, blobs: &'a BlobStore) -> Self {
+        Self { cluster, blobs, stored: BTreeMap::new(), laid: BTreeMap::new() }
+    }
+
+    /// Gives `spec` just these secrets. `present` is the service that is to have it, with its spec, if it exists.
+    pub async fn lay(
+        &mut self,
+        wanted: &[Wanted],
+        present: Option<(&Fleet, &Service, &ServiceSpec)>,
+        spec: &mut ServiceSpec,
+    ) -> Result<()> {
+        if wanted.is_empty() && spec.program.secrets.is_empty() {
+            return Ok(());
+        }
+        for Wanted { name, .. } in wanted.iter().filter(|it| it.version != Version::Own) {
+            if let btree_map::Entry::Vacant(unknown) = self.stored.entry(name.clone()) {
+                unknown.insert(self.cluster.secret(name).await?);
+            }
+        }
+        let (old, new) = (present.map(|(.., old)| &old.program), &spec.program);
+        let before = old.map(|it| (it.listing, &it.secrets));
+        let key = format!("{:?}", (wanted, before, new.listing, &new.secrets, new.user, &new.workdir));
+        if !self.laid.contains_key(&key) {
+            if let Some((fleet, service, old)) = present {
+                for listing in old.program.listing.into_iter().chain(new.listing) {
+                    self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
+                }
+            }
+            let old = old.map(|it| listing::unstow(it, self.blobs)).transpose()?.unwrap_or_default();
+            let program = self.laid_over(wanted, &old, listing::unstow(new, self.blobs)?)?;
+            let ProgramSpec { listing, secrets, .. } = listing::stow(program, self.blobs)?;
+            self.laid.insert(key.clone(), (listing, secrets));
+        }
+        (spec.program.listing, spec.program.secrets) = self.laid[&key].clone();
+        Ok(())
+    }
+
+    fn laid_over(
+        &self,
+        wanted: &[Wanted],
+        old: &ProgramSpec,
+        mut program: ProgramSpec,
+    ) -> Result<ProgramSpec> {
+        let (earlier, mut laid) = (std::mem::take(&mut program.secrets), BTreeMap::new());
+        for Wanted { name, path, version: choice } in wanted {
+            let path = sandbox::base::place_of_copy(&program, name, path)
+                .with_context(|| format!("the secret {name} can't go to {path}"))?;
+            let held = old
+                .secrets
+                .iter()
+                .filter(|it| it.name == *name)
+                .max_by_key(|it| (it.path == path, it.version));
+            let held = held.and_then(|it| Some((it.version, file_at(old, &it.path)?.content.clone())));
+            let stored = self.stored.get(name).and_then(Option::as_ref).filter(|_| *choice != Version::Own);
+            let (version, content) = match (stored, held) {
+                (Some(stored), Some(held)) if *choice == Version::Latest && stored.version < held.0 => held,
+                (Some(Secret { version, contents }), _) => {
+                    let (hash, size) = self.blobs.ingest(&contents[..], None)?;
+                    (*version, CopiedContent::File { hash, size })
+                }
+                (None, Some(held)) => held,
+                (None, None) => {
+                    bail!("there is no secret {name}: make it with `understudy secret set {name} FILE`")
+                }
+            };
+            // A moved machine's key may belong to an account that the program changes to.
+            let (mode, uid, gid) = match file_at(&program, &path) {
+                Some(file) => (file.mode, file.uid, file.gid),
+                None => (0o600, program.user.uid, program.user.gid),
+            };
+            let modified = (version.time as i64).saturating_mul(1_000_000);
+            let file =
+                CopiedFile { path: path.clone(), mode, uid, gid, modified, content, is_from_image: false };
+            laid.insert(path.clone(), (SecretFile { name: name.clone(), path, version }, file));
+        }
+        let is_replaced =
+            |path: &String| laid.contains_key(path) || earlier.iter().any(|it| it.path == *path);
+        program.copies.retain(|file| !is_replaced(&file.path));
+        for names in &mut program.hard_links {
+            names.retain(|path| !is_replaced(path));
+        }
+        program.hard_links.retain(|names| names.len() > 1);
+        for (secret, file) in laid.into_values() {
+            let mut above =
+                file.path.match_indices('/').filter_map(|(end, _)| file_at(&program, &file.path[..end]));
+            ensure!(
+                above.all(|it| it.content == CopiedContent::Directory),
+                "the secret {} can't go to {}, which lies beneath a file",
+                secret.name,
+                file.path
+            );
+            program.copies.insert(program.copies.partition_point(|it| it.path < file.path), file);
+            program.secrets.push(secret);
+        }
+        Ok(ProgramSpec { listing: None, ..program })
+    }
+}
+
+/// A program's files are in order of path.
+fn file_at<'a>(program: &'a ProgramSpec, path: &str) -> Option<&'a CopiedFile> {
+    program.copies.binary_search_by(|it| it.path.as_str().cmp(path)).ok().map(|place| &program.copies[place])
+}
