@@ -28,6 +28,7 @@ enum Request {
     MakeDurable(Vec<ContentHash>),
     TakeTree,
     TakeSystemFile(ContentHash),
+    GiveUp(Vec<ContentHash>, Duration),
 }
 
 /// An error keeps its number, since a full disk and a missing blob are handled apart.
@@ -77,6 +78,19 @@ impl BlobWriter for ThroughDaemon {
             .try_for_each(|some| await_reply(self.ask(Request::MakeDurable(some.to_vec()), None)?))
     }
 
+    fn give_up(
+        &self,
+        blobs: &[ContentHash],
+        unless_offered_within: Duration,
+    ) -> io::Result<Vec<ContentHash>> {
+        let mut staying = Vec::new();
+        for some in blobs.chunks(MAX_BLOBS) {
+            let request = Request::GiveUp(some.to_vec(), unless_offered_within);
+            staying.extend(await_reply::<Vec<ContentHash>>(self.ask(request, None)?)?);
+        }
+        Ok(staying)
+    }
+
     fn take_tree(&self) -> io::Result<ContentHash> {
         await_reply(self.ask(Request::TakeTree, None)?)
     }
@@ -106,6 +120,7 @@ pub fn serve(socket: OwnedFd, asker: BorrowedFd, blobs: &dyn BlobWriter) -> io::
         Request::IngestFile => reply(&socket, file.and_then(|file| blobs.ingest_file(&file))),
         Request::Verify(blob) => reply(&socket, blobs.verify(blob)),
         Request::MakeDurable(some) => reply(&socket, blobs.make_durable(&some)),
+        Request::GiveUp(some, within) => reply(&socket, blobs.give_up(&some, within)),
         Request::TakeTree => reply(&socket, blobs.take_tree()),
         Request::TakeSystemFile(file) => reply(&socket, blobs.take_system_file(file)),
     }

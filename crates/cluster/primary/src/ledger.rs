@@ -39,6 +39,8 @@ pub(crate) struct Ledger<F> {
     pub origins: Origins,
     pub writers: Writers,
     pub has_spoken: bool,
+    /// It is not saved.
+    pub has_let_go_of_blob: bool,
     pub killed_by: Option<u64>,
     pub failed_stop: Option<FailedStop>,
     pub reload: Option<Reload<F>>,
@@ -70,6 +72,7 @@ impl<F> Ledger<F> {
             reload: None,
             refused_files: records::refused_files(saved)
                 .filter(|_| !record.is_of_another(assignment.service)),
+            has_let_go_of_blob: false,
             started_at: now,
             restart_delay: FIRST_RESTART_DELAY,
             wall_clock: S::wall_clock,
@@ -98,6 +101,7 @@ impl<F> Ledger<F> {
 
     pub fn set_spec(&mut self, spec: ServiceSpec) {
         self.health.configure(&spec);
+        self.has_let_go_of_blob |= spec.program.files() != self.spec.program.files();
         (self.spec, self.is_spec_saved, self.changed) = (spec, false, true);
     }
 

@@ -63,6 +63,11 @@ impl<S: Sandbox> Primary<S> {
         self.ingress.push_command(now, command).map_err(|_| anyhow!("too many commands are waiting"))
     }
 
+    /// Whether the program may have stopped using a blob since the last call, as after a change of its files.
+    pub fn take_letting_go(&mut self) -> bool {
+        std::mem::take(&mut self.ledger.has_let_go_of_blob)
+    }
+
     pub(crate) fn carry_out(&mut self, Command { question, id, operation }: Command) {
         let ticket = self.submit(id, operation);
         self.requests.unanswered.insert(ticket, question);
@@ -109,6 +114,7 @@ impl<F> Ledger<F> {
             Event::Named(ports) => {
                 self.changed |= self.life.stop().is_none() && self.health.note_named(ports)
             }
+            Event::BlobLetGo => self.has_let_go_of_blob = true,
             Event::StopCommandFailed(what) => self.note_failed_stop_command(records, what),
             Event::Answer(ticket, outcome) => {
                 let outcome = match outcome.is_bounded() {

@@ -56,6 +56,10 @@ impl BaseFiles {
         !self.logged.is_empty()
     }
 
+    pub fn logged_after(&self, index: u64) -> impl Iterator<Item = ContentHash> {
+        self.logged.iter().filter(move |(entry, _)| *entry > index).map(|(_, blob)| *blob)
+    }
+
     pub fn note_entry(&mut self, index: u64, blobs: &[ContentHash]) {
         self.logged.extend(blobs.iter().map(|blob| (index, *blob)));
     }

@@ -46,6 +46,8 @@ pub(super) struct Disk {
     turns: CheckpointTurns,
     pub marker: MarkerFile,
     pub base_files: BaseFiles,
+    /// A checkpoint of this index or a later one is wanted, however short the log is.
+    wanted_checkpoint: u64,
     lacks_files_since: Option<Instant>,
     /// Whether the program has failed here while the disk gave no reads, and it still gives none.
     awaits_reads: bool,
@@ -123,6 +125,7 @@ impl Disk {
                 second_chance,
                 marker,
                 base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
+                wanted_checkpoint: 0,
                 lacks_files_since: None,
                 awaits_reads: false,
                 told_of_lack: false,
@@ -201,7 +204,10 @@ impl Disk {
     ) {
         self.store.note_time(now);
         self.store.note_image(image);
-        let need = self.store.checkpoint_need();
+        let need = match self.store.checkpoint_need() {
+            Need::None if self.store.checkpointed() < self.wanted_checkpoint => Need::Due,
+            need => need,
+        };
         if !self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) && need != Need::Overdue {
             return;
         }
@@ -211,6 +217,16 @@ impl Disk {
         } else if let Some(mark) = replica.mark().filter(|_| need == Need::Overdue) {
             self.store.checkpoint_ahead(stored(mark), image);
         }
+    }
+
+    /// Whether one of this settled index or a later one is saved. If not, one becomes due.
+    pub fn has_checkpoint_from(&mut self, index: u64) -> bool {
+        self.wanted_checkpoint = index;
+        self.store.checkpointed() >= index
+    }
+
+    pub fn note_blobs_go(&mut self, blobs: Vec<ContentHash>) {
+        self.store.note_blobs_go(blobs);
     }
 
     pub fn flush_time(&self) -> Duration {

@@ -83,6 +83,7 @@ impl Host for Process {
     }
 
     fn answer(&mut self, question: u64, outcome: Outcome) -> Result<()> {
+        self.service.census.note_answer(question);
         self.daemon.send(&reply(question, Ok(Answer::Outcome(outcome))))
     }
 
@@ -107,6 +108,7 @@ impl Host for Process {
         self.peers.fetch_blobs(&mut self.replica, &self.daemon.channel)?;
         self.service.serve_files(&self.replica, &self.daemon.channel)?;
         self.service.answer_commits(&self.replica, &self.daemon.channel)?;
+        self.service.advance_census(now);
         self.service.keep_warm(now);
         self.heap_trim.note_turn(now, self.sharing.gets_fewer_turns());
         Ok(())

@@ -329,6 +329,7 @@ impl primary::Sandbox for Program {
         let files = FileUpdate { rules: new.file_rules(), ..changes };
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
         setup.program.blobs_and_tree().chain([hash]).for_each(|blob| sandbox.image_mut().need_blob(blob));
+        crate::freeing::note_update(sandbox.image_mut(), [&old.program, &setup.program], hash);
         sandbox.expect_update(&files);
         // A rebase for an earlier revision may have ended with no restart after it.
         sandbox.reconfigure(old);

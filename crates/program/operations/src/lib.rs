@@ -144,6 +144,8 @@ pub enum Event {
     OutsidersListening(Vec<u16>),
     /// What has become of the command of an [`Operation::TerminateAfter`], as in "exited with status 1".
     StopCommandFailed(String),
+    /// A file that had a blob's contents has gone, or has been cut short. It asks for no epoch.
+    BlobLetGo,
 }
 
 /// The ports that clients can reach, and whose numbers the program has chosen.

@@ -14,7 +14,7 @@ use state::{Format, ObjectId, Saved};
 use tar::{EntryType, Header};
 
 use crate::Setup;
-use crate::base::BaseFiles;
+use crate::base::{BaseFiles, FirstFiles};
 use crate::records::Records;
 
 /// The name that the members of an archive of `path` start with, unless it asks for a folder's contents.
@@ -178,4 +178,11 @@ impl Read for Contents<'_> {
         self.offset += into.len() as u64;
         Ok(into.len())
     }
+}
+
+/// The blobs that an image's kernel names, and those that say which system files it sees.
+pub fn blobs_in_use(image: &Image, blobs: &BlobStore) -> io::Result<BTreeSet<state::ContentHash>> {
+    let (kernel, base) = load_files(&ProgramSpec::default(), blobs, image)?;
+    let FirstFiles { tree, settings } = base.first_files();
+    Ok(kernel.blobs_in_use().into_iter().chain(tree).chain(settings).collect())
 }

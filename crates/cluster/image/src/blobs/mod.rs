@@ -48,6 +48,9 @@ pub trait BlobWriter: Debug + Send + Sync {
     fn verify(&self, blob: ContentHash) -> io::Result<bool>;
     fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()>;
 
+    fn give_up(&self, blobs: &[ContentHash], unless_offered_within: Duration)
+    -> io::Result<Vec<ContentHash>>;
+
     /// Only a node has a store of system files.
     fn take_tree(&self) -> io::Result<ContentHash> {
         Err(ErrorKind::Unsupported.into())
@@ -126,6 +129,15 @@ impl BlobStore {
     /// Fails with `NotFound` if one of them is missing or damaged.
     pub fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
         self.writer.make_durable(blobs).inspect_err(|_| self.note_miss())
+    }
+
+    /// Takes blobs from this user. Returns those that stay, since somebody is likely to be about to bring them again.
+    pub fn give_up(
+        &self,
+        blobs: &[ContentHash],
+        unless_offered_within: Duration,
+    ) -> io::Result<Vec<ContentHash>> {
+        self.writer.give_up(blobs, unless_offered_within)
     }
 
     /// Reads the blob to see whether it is there and intact. A damaged one is removed.

@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use state::ContentHash;
 
@@ -49,6 +49,8 @@ pub(super) struct Folders {
     pub flush: Flush,
     /// The blobs that this process has written and never tried to sync, each with its inode.
     never_synced: Mutex<HashMap<ContentHash, u64>>,
+    /// When an operator last asked whether each is here, and so is about to use it.
+    offered: Mutex<HashMap<ContentHash, Instant>>,
 }
 
 /// Syncs a blob's file.
@@ -80,8 +82,18 @@ impl Pool {
         }
         // A full disk must not keep a node from starting.
         let _ = create_private(&notes);
-        let (stamp, never_synced) = (stamp_of(&boot), Mutex::default());
-        Ok(Self(Arc::new(Folders { stamp, blobs, portions, incoming, notes, synced, flush, never_synced })))
+        let (stamp, never_synced, offered) = (stamp_of(&boot), Mutex::default(), Mutex::default());
+        Ok(Self(Arc::new(Folders {
+            stamp,
+            blobs,
+            portions,
+            incoming,
+            notes,
+            synced,
+            flush,
+            never_synced,
+            offered,
+        })))
     }
 
     pub fn whole(&self) -> Portion {
@@ -119,6 +131,7 @@ impl Pool {
     /// Whether the pool has the blob. If so, its time as garbage starts afresh.
     pub fn hold(&self, blob: ContentHash) -> bool {
         let whole = self.whole();
+        self.offered().insert(blob, Instant::now());
         let refresh = || File::open(whole.path(blob))?.set_modified(self.0.stamp);
         whole.store().contains(blob) && refresh().is_ok()
     }
@@ -154,6 +167,7 @@ impl Pool {
                 _ => {}
             }
         }
+        self.offered().retain(|_, at| at.elapsed() < grace);
         let mut freed = 0;
         for entry in fs::read_dir(&self.0.blobs)? {
             let entry = entry?;
@@ -198,6 +212,10 @@ impl Pool {
 
     pub(super) fn never_synced(&self) -> MutexGuard<'_, HashMap<ContentHash, u64>> {
         self.0.never_synced.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn offered(&self) -> MutexGuard<'_, HashMap<ContentHash, Instant>> {
+        self.0.offered.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn note_path(&self, file: &Metadata) -> PathBuf {
@@ -369,6 +387,25 @@ impl BlobWriter for Portion {
 
     fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
         self.sync(blobs)
+    }
+
+    /// The pool keeps each for its grace, and for as long as another user has it.
+    fn give_up(
+        &self,
+        blobs: &[ContentHash],
+        unless_offered_within: Duration,
+    ) -> io::Result<Vec<ContentHash>> {
+        let mut staying = Vec::new();
+        for &blob in blobs {
+            let offered = self.pool.offered();
+            if offered.get(&blob).is_some_and(|at| at.elapsed() < unless_offered_within) {
+                staying.push(blob);
+                continue;
+            }
+            unless_missing(fs::remove_file(self.path(blob)))?;
+            unless_missing(fs::remove_file(Sums::path_beside(&self.path(blob))))?;
+        }
+        Ok(staying)
     }
 }
 

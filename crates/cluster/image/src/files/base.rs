@@ -23,6 +23,10 @@ impl Base {
         self.shown.iter().all(is_valid) && self.shown.windows(2).all(|pair| pair[0].end <= pair[1].start)
     }
 
+    pub(super) fn shown_blob(&self) -> Option<ContentHash> {
+        (!self.shown.is_empty()).then_some(self.blob)
+    }
+
     pub(super) fn shows_any(&self, pages: &Pages) -> bool {
         !self.overlapping(pages).is_empty()
     }

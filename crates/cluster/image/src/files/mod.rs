@@ -62,6 +62,10 @@ impl Files {
         self.files.range(among).map(|(id, _)| *id)
     }
 
+    pub fn shown_blobs(&self) -> impl Iterator<Item = state::ContentHash> {
+        self.files.values().filter_map(|file| file.base.as_ref()?.shown_blob())
+    }
+
     pub fn blocks(&self) -> u64 {
         self.blocks
     }

@@ -56,6 +56,8 @@ pub struct Image {
     suspects: u64,
     scrub: Scrub,
     assemblies: Assemblies,
+    /// While they are [watched](Self::watch_needs).
+    needs: Option<BTreeSet<ContentHash>>,
 }
 
 impl Image {
@@ -84,6 +86,7 @@ impl Image {
             suspects: 0,
             scrub: Scrub::default(),
             assemblies: Assemblies::default(),
+            needs: None,
         }
     }
 

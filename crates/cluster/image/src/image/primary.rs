@@ -1,5 +1,6 @@
 //! What a primary does to its image. Each change goes into the open epoch, and can be undone until that is settled.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use state::{ContentHash, ObjectId, RecordKey, RecordSink};
@@ -103,7 +104,23 @@ impl Image {
     }
 
     pub fn need_blob(&mut self, blob: ContentHash) {
+        self.needs.iter_mut().for_each(|needs| _ = needs.insert(blob));
         self.put(records::blob_key(blob), &blob.0);
+    }
+
+    /// Notes each blob that is asked for from now on, even one that the image has already.
+    pub fn watch_needs(&mut self) {
+        self.needs = Some(BTreeSet::new());
+    }
+
+    /// Ends that. The image then needs no more those of the `unused` that have not been asked for meanwhile, and show
+    /// through no file. Returns them.
+    pub fn drop_blobs(&mut self, mut unused: BTreeSet<ContentHash>) -> BTreeSet<ContentHash> {
+        let Some(needs) = self.needs.take().filter(|_| !unused.is_empty()) else { return BTreeSet::new() };
+        needs.into_iter().chain(self.files.live.shown_blobs()).for_each(|blob| _ = unused.remove(&blob));
+        unused.retain(|blob| self.needs_blob(*blob));
+        unused.iter().for_each(|blob| self.delete(records::blob_key(*blob)));
+        unused
     }
 
     /// Makes it faster to change these records next.

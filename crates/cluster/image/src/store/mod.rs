@@ -218,6 +218,7 @@ struct Progress {
     /// The excess of the log that the last checkpoint ended.
     last_excess: AtomicU64,
     checkpoint_size: AtomicU64,
+    checkpointed: AtomicU64,
     /// In microseconds, of the quicker of the log's last two flushes.
     flush_time: AtomicU64,
     /// The same for its small batches alone.
@@ -435,6 +436,16 @@ impl Store {
             blobs.iter().for_each(|blob| _ = self.progress.forgone().remove(blob));
             self.send(Job::Blobs(blobs));
         }
+    }
+
+    /// Comes before the blobs are deleted, so that one which is needed again is made durable again.
+    pub fn note_blobs_go(&mut self, blobs: Vec<ContentHash>) {
+        self.send(Job::BlobsGo(blobs));
+    }
+
+    /// The index of the last checkpoint that this process has saved. A restart reads nothing from before it.
+    pub fn checkpointed(&self) -> u64 {
+        self.progress.checkpointed.load(Ordering::Acquire)
     }
 
     /// These are no longer waited for, since the entries that need them are being replaced.

@@ -51,6 +51,8 @@ const LONGEST_REST: Duration = Duration::from_millis(60);
 pub enum Job {
     Write(Vec<Record>, Option<Ticket>),
     Blobs(Vec<ContentHash>),
+    /// If one of them comes again, it is another file.
+    BlobsGo(Vec<ContentHash>),
     Checkpoint(Mark, Box<Unsaved>),
     Install(Mark, Box<Unsaved>),
     SaveCopy(Outlet),
@@ -73,6 +75,7 @@ struct Background {
 /// A checkpoint that a restart would find.
 struct Saved {
     chain: Chain,
+    index: u64,
     whole_size: u64,
     first_batch: u64,
     old_spare: Option<String>,
@@ -219,6 +222,7 @@ impl Writer {
                     }
                 }
                 Job::Blobs(blobs) => self.make_durable(blobs)?,
+                Job::BlobsGo(blobs) => blobs.iter().for_each(|blob| _ = self.durable_blobs.remove(blob)),
                 Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
                 Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
                 Job::SaveCopy(outlet) => self.save_copy(outlet)?,
@@ -323,7 +327,7 @@ impl Writer {
             };
             let keeps_spare = checkpoint::is_spare_of_use(before, chain);
             let old_spare = if keeps_spare { None } else { checkpoint::retire_spare(&disk) };
-            Ok(Some(Saved { chain, whole_size, first_batch, old_spare }))
+            Ok(Some(Saved { chain, index: header.mark.index, whole_size, first_batch, old_spare }))
         }
     }
 
@@ -427,8 +431,9 @@ impl Writer {
     }
 
     fn adopt_checkpoint(&mut self, saved: Option<Saved>) -> io::Result<()> {
-        let Some(Saved { chain, whole_size, first_batch, old_spare }) = saved else { return Ok(()) };
+        let Some(Saved { chain, index, whole_size, first_batch, old_spare }) = saved else { return Ok(()) };
         self.progress.note_checkpoint(&chain, whole_size);
+        self.progress.checkpointed.store(index, Ordering::Release);
         let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
         let obsolete = replaced.into_iter().flat_map(Chain::increments).chain(old_spare);
         self.log.free_before(first_batch, self.progress.expected(), obsolete)

@@ -291,3 +291,24 @@ fn a_portion_that_exists_is_opened_with_no_write() {
     std::thread::sleep(Duration::from_millis(20));
     assert_eq!(changed(), before);
 }
+
+#[test]
+fn an_unused_blob_stays_if_it_was_asked_for_during_the_search_or_shows_through_a_file() {
+    let all @ [unused, asked, shown, hidden] = [1, 2, 3, 4].map(|byte| state::ContentHash([byte; 32]));
+    let (mut image, files) = (image::Image::new().unwrap(), [1, 2].map(state::ObjectId));
+    all.into_iter().for_each(|blob| image.need_blob(blob));
+    for (file, blob) in files.into_iter().zip([shown, hidden]) {
+        image.create_file(file, Some((blob, 4096))).unwrap();
+    }
+    image.zero(files[1], 0..4096).unwrap();
+    image.cut(1);
+    image.settle(1);
+    assert!(image.drop_blobs(all.into()).is_empty(), "nothing was watched");
+
+    image.watch_needs();
+    image.need_blob(asked);
+    assert_eq!(image.drop_blobs(all.into()), [unused, hidden].into());
+    assert_eq!(Vec::from_iter(image.blobs()), [asked, shown]);
+    image.roll_back();
+    assert_eq!(Vec::from_iter(image.blobs()), all);
+}

@@ -299,6 +299,14 @@ impl BlobWriter for Supplier<'_> {
         self.portion.make_durable(blobs)
     }
 
+    fn give_up(
+        &self,
+        blobs: &[ContentHash],
+        unless_offered_within: Duration,
+    ) -> io::Result<Vec<ContentHash>> {
+        self.portion.give_up(blobs, unless_offered_within)
+    }
+
     fn take_tree(&self) -> io::Result<ContentHash> {
         // A later launch is an operator's second try, perhaps after installing the program.
         let since = self.hosted.status().unlaunched_since.take().unwrap_or_else(Instant::now);

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +23,10 @@ const FRAME: usize = 256 << 10;
 
 /// Each look loads all of the kernel's state, and the replica has memory for only one more of that.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+pub(crate) fn turn_to_look() -> MutexGuard<'static, ()> {
+    ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 pub(super) enum Purpose {
     Archive { path: String, into: File },
@@ -110,7 +114,7 @@ impl Service {
 
 fn look<T>(mut setup: Setup, copy: WholeLog, work: impl FnOnce(&Setup, Image) -> Result<T>) -> Result<T> {
     let (_private, image) = copy.into_view()?;
-    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = turn_to_look();
     // An update may lie between it and the replica's own.
     if let Some(spec) = records::spec(&image) {
         setup.program = image::listing::unstow(&spec.program, &setup.blobs)?;

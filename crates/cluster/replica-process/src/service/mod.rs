@@ -21,17 +21,19 @@ use primary::{NotPromoted, Promotion, records};
 use replica::{Replica, Start};
 use sandbox::base::Sources;
 use sandbox::{Sandbox, Setup, Warmer};
-use state::ContentHash;
+use state::{ContentHash, StateVersion};
 use wire::{GatewayId, NodeId, Term};
 
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
+pub(crate) use self::files::turn_to_look;
 use self::founding::FirstFetch;
 pub(crate) use self::founding::Founding;
 use self::missing_files::MissingFiles;
 pub(crate) use self::questions::reply;
 use self::suspect::Suspect;
 use crate::clock::Clock;
+use crate::freeing::Census;
 use crate::program::{Primary, Program};
 
 /// Who has the image.
@@ -83,6 +85,7 @@ pub(crate) struct Service {
     suspect: Suspect,
     files_requests: Vec<FilesRequest>,
     commit_requests: VecDeque<CommitRequest>,
+    pub census: Census,
 }
 
 impl Service {
@@ -108,6 +111,7 @@ impl Service {
             suspect,
             files_requests,
             commit_requests,
+            census: Census::default(),
         }
     }
 
@@ -177,6 +181,14 @@ impl Service {
         self.primary_mut().into_iter().for_each(Primary::want_epoch);
     }
 
+    /// A replica of release 0.3 would never delete its copies, so nothing is freed until all are upgraded.
+    pub fn advance_census(&mut self, now: Instant) {
+        let is_upgraded = self.assignment.placement.state_version >= StateVersion(4);
+        if let Some(primary) = self.role.primary_mut().filter(|_| is_upgraded) {
+            self.census.advance(now, primary, &self.blobs);
+        }
+    }
+
     /// A backup keeps a sandbox ready for its promotion.
     pub fn keep_warm(&mut self, now: Instant) {
         let image = if let Role::Backup(image) = &self.role { Some(&**image) } else { None };
@@ -212,7 +224,7 @@ impl Service {
             sandbox.fail_if_frozen();
             self.suspect.take_culprit(now).into_iter().for_each(|space| sandbox.quarantine(space));
         }
-        self.role = Role::Primary(primary);
+        (self.role, self.census) = (Role::Primary(primary), Census::after_promotion(now));
         self.upgrade_state();
         Ok(())
     }
@@ -235,6 +247,7 @@ impl Service {
     }
 
     pub fn demote(&mut self) {
+        self.census = Census::default();
         self.note_sources();
         self.role = match std::mem::replace(&mut self.role, Role::Changing) {
             Role::Primary(primary) => {

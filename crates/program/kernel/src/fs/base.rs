@@ -3,10 +3,15 @@
 //! The kernel copies each answer into its own tables and never asks twice, so what a program has
 //! seen stays the same on a machine whose files differ.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
+
+use super::inode::Data;
+use super::{Kind, Regular};
+use crate::Kernel;
 
 /// Paths are absolute, and hold no `.`, `..` or symbolic link: the kernel resolves those itself.
 /// Any error but `NotFound` is a fault of the machine, after which the host must not let the program go on.
@@ -53,4 +58,20 @@ pub enum BaseKind {
     Directory,
     File { size: u64 },
     Symlink { target: Vec<u8> },
+}
+
+impl Kernel {
+    /// Those that a file or a mapping names. One that lies beneath an object is known only to the host.
+    ///
+    /// It looks at every inode, so it is meant for a copy that was loaded for the purpose.
+    pub fn blobs_in_use(&self) -> BTreeSet<ContentHash> {
+        let mut blobs = BTreeSet::from_iter(self.memory.mapped_blobs());
+        self.fs.tree.inodes.keys_where(|inode| {
+            if let Kind::Regular(Regular { data: Data::Blob(blob), .. }) = inode.kind {
+                blobs.insert(blob);
+            }
+            false
+        });
+        blobs
+    }
 }

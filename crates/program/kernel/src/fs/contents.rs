@@ -91,6 +91,9 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
 }
 
 pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno> {
+    if size == 0 {
+        cx.kernel.fs.tree.note_truncation(id);
+    }
     if size == 0 && matches!(regular(cx, id).data, Data::Unpinned(_) | Data::Blob(_)) {
         let file = cx.kernel.fs.tree.inodes[id].regular_mut();
         (file.data, file.size) = (Data::Zeros, 0);

@@ -88,6 +88,10 @@ impl Regular {
         }
     }
 
+    pub fn shows_blob(&self) -> bool {
+        matches!(self.data, Data::Blob(_)) || self.base_bytes > 0
+    }
+
     /// How far it may have data outside its extents: the base's, or what was stored through a mapping.
     pub fn solid_bytes(&self) -> u64 {
         let is_all = self.was_mapped || matches!(self.data, Data::Unpinned(_) | Data::Blob(_));

@@ -61,6 +61,10 @@ state::saved! {
         /// `/dev/shm` on the same device as all else.
         pub has_memory_device: Table<u8, bool, 124>,
     }
+    derived {
+        /// See [`operations::Event::BlobLetGo`].
+        has_let_go_of_blob: bool,
+    }
 }
 
 fn inode_footprint(inode: &Inode) -> u64 {
@@ -108,9 +112,19 @@ impl Tree {
     pub(super) fn remove(&mut self, id: InodeId) {
         self.set_attributes(id, Attributes::new());
         if let Some(inode) = self.inodes.remove(&id) {
+            self.has_let_go_of_blob |= matches!(&inode.kind, Kind::Regular(file) if file.shows_blob());
             self.totals.inodes -= 1;
             self.totals.footprint -= inode_footprint(&inode);
         }
+    }
+
+    /// For a regular file that is about to be cut short.
+    pub(super) fn note_truncation(&mut self, id: InodeId) {
+        self.has_let_go_of_blob |= self.inodes[id].regular().shows_blob();
+    }
+
+    pub fn take_letting_go(&mut self) -> bool {
+        std::mem::take(&mut self.has_let_go_of_blob)
     }
 
     /// An inode's extended attributes.

@@ -178,6 +178,13 @@ state::saved! {
 }
 
 impl Memory {
+    pub fn mapped_blobs(&self) -> impl Iterator<Item = ContentHash> {
+        self.areas.values().filter_map(|area| match area.view?.contents {
+            Contents::Blob(blob) => Some(blob),
+            _ => None,
+        })
+    }
+
     /// The areas that end above `addr`, in order.
     pub fn areas_from(&self, space: SpaceId, addr: GuestAddr) -> impl DoubleEndedIterator<Item = &Area> {
         self.areas.range((space, addr.0.saturating_add(1))..=(space, u64::MAX)).map(|(_, area)| area)

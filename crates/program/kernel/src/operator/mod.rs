@@ -78,6 +78,7 @@ impl Kernel {
             let events = self.port_events();
             self.operator.events.extend(events);
         }
+        self.operator.events.extend(self.fs.tree.take_letting_go().then_some(Event::BlobLetGo));
         std::mem::take(&mut self.operator.events)
     }
 

@@ -7,6 +7,7 @@ mod exports;
 mod false_alarms;
 mod false_starts;
 mod following;
+mod freeing;
 mod health;
 mod identity;
 mod inside;
