@@ -181,6 +181,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Switches that are off by default](defaults.md). A default loses nothing, and needs nothing that only the operator knows.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
 - [The package, under systemd](packaged.md). Run the guide's commands as they are written, under both versions of cgroups.
+- [A machine moves in as it is](moving-in.md). Its root, its stop script, and a staged record that an old daemon can't read.
+- [New files with no restart, and freeing the old ones](reloads.md). A reload is an update, and a blob goes only behind a checkpoint.
 - [The operator names what a release owns](named-releases.md). Once a file is written, only named paths change.
 - [A job says that it is one](declared-jobs.md). Any other exit fails a canary, and a lost verdict is made anew.
 - [Numbered releases](numbered-releases.md). Release 0.N has state version N, and old formats stand in `compat/`.
