@@ -244,6 +244,10 @@ impl Detector {
 
     pub fn note_reading(&mut self, reading: Reading) {
         self.moves.note_reading(reading);
+        // Its packets then wait for a core, which is for its primaries to judge, and is no fault of its link.
+        if self.moves.is_robbed() {
+            self.note_pressure(self.moves.now);
+        }
     }
 
     /// While it is drained, in maintenance or stopping, no primary comes here for want of cores.
@@ -256,7 +260,7 @@ impl Detector {
         self.peers.timeouts.pauses.note_own(now, pause);
     }
 
-    /// For a moment at which nothing is heard or sent, before [`host`](Self::host).
+    /// Comes before [`host`](Self::host), so that the age of each replica's word is known.
     pub fn set_time(&mut self, now: Moment) {
         self.moves.set_time(now);
     }
@@ -337,6 +341,7 @@ impl Detector {
         self.watch_peers();
         self.peers.tick(now);
         self.pressed_until.take_if(|until| now >= *until);
+        self.peers.is_overloaded = self.pressed_until.is_some() || !self.moves.keeps_up();
         self.pulsed.values_mut().for_each(|ticks| *ticks -= 1);
         self.pulsed.retain(|_, ticks| *ticks > 0);
         self.ticks = (self.ticks + 1) % SLOW_EVERY;

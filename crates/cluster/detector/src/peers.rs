@@ -87,6 +87,8 @@ pub(crate) struct Peers {
     /// A clock that runs only while ticks come.
     awake: Moment,
     evacuations: Evacuations,
+    /// Whether this machine is pressed, or its own primaries' clients wait.
+    pub is_overloaded: bool,
     pub pulses: Pulses,
     /// The nodes whose primaries are not all quiet, as of the last tick.
     urgent: BTreeSet<NodeId>,
@@ -204,7 +206,7 @@ impl Peers {
             .living()
             .filter(|((service, node), _)| *service == peer.0 && *node != peer.1)
             .find_map(|(other, health)| machine.is_worse_than(self.machine(other, health)?));
-        self.evacuations.review(self.awake, peer, cause)
+        self.evacuations.review(self.awake, peer, cause, self.is_overloaded)
     }
 
     pub fn note_cores(&mut self, node: NodeId, cores: Option<Slowdown>, hands_over: bool) {

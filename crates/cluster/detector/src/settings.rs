@@ -57,6 +57,8 @@ pub mod moves {
     pub const URGENT: Duration = ms(250);
     /// Nor is that worth waiting for on a machine from which this share is withheld.
     pub const HOPELESS: f32 = 0.5;
+    /// A machine that loses this share delays its own packets, and had better lose an election.
+    pub const ROBBED: f32 = 0.3;
     pub const MOST_AT_ONCE: usize = 8;
     /// An epoch this large takes its time on any link.
     pub const BULKY: u64 = 4 << 20;
@@ -87,6 +89,8 @@ pub mod moves {
     /// of what the service uses to spare. Its own services make up the rest, with longer rounds.
     pub const SLOWER_BY: f32 = 0.15;
     pub const SPARE_IF_FASTER: f32 = 0.5;
+    /// Once clients have waited that long, this much between the last second's means will do, though it may be chance.
+    pub const SLOWER_IF_HARMED: (Duration, f32) = (ms(400), 0.25);
     /// It is *fuller* if the other has so many times as much to spare. That must be this many times what the service
     /// uses, or it would soon come back, and at least that many cores.
     pub const FULLER_BY: f32 = 4.0;
@@ -153,6 +157,9 @@ pub mod link {
 
     /// This many heartbeats lost, of the last so many: about a second's worth.
     pub const LOST: (u32, u32) = (4, 24);
+    /// Where that may be overload, it must go on for this long, while the other link loses none.
+    pub const LASTING_LOSS: Duration = ms(1000);
+    pub const LOSS_REMEMBERED_FOR: Duration = ms(10_000);
     /// More than this in a row is an outage or a restart, which silence has shown already.
     pub const LONGEST_RUN: u8 = 5;
     /// A heartbeat is late if its round trip takes this much longer than usual.

@@ -347,6 +347,17 @@ fn a_machine_that_loses_far_more_in_spells_than_the_others_do_is_left() {
 }
 
 #[test]
+fn a_difference_that_chance_could_explain_counts_once_clients_are_harmed() {
+    let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.55)]);
+    fleet.has_bursts = false;
+    fleet.machines.iter_mut().for_each(|it| it.spells = Some((0.25, 3.0)));
+    fleet.run(10);
+    fleet.machines[0].spells = Some((0.5, 3.0));
+    fleet.run(60);
+    assert!(fleet.moves.len() == 1 && fleet.longest_wait < 0.8, "{:?} {}", fleet.moves, fleet.longest_wait);
+}
+
+#[test]
 fn a_crowded_machine_is_left_for_one_with_no_idle_time_if_a_thread_gets_far_more_there() {
     for (here, there, moves) in [(20, 1, 1), (20, 3, 1), (20, 12, 0), (20, 20, 0), (4, 3, 0)] {
         let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.22)]);

@@ -165,6 +165,19 @@ fn a_primary_whose_own_work_may_have_made_a_short_queue_is_suspected_only_if_tha
     assert_eq!(nodes.suspicions_within(4500), [(1, node(0), Cause::Slow), (2, node(0), Cause::Slow)]);
 }
 
+/// It is not slower than its backups' machines, so it does not hand over either.
+#[test]
+fn a_short_delay_is_no_fault_of_the_link_while_a_host_withholds_the_cores() {
+    for (withheld, observers) in [(0.0, 2), (0.4, 0)] {
+        let mut nodes = Nodes { withheld: [withheld; 3], ..Nodes::new([1.0; 3]) };
+        let wait = Duration::from_millis(200);
+        nodes.waiting = Some(Waiting { wait, is_for_network: true, ..Waiting::default() });
+        assert_eq!(nodes.suspicions_within(200), []);
+        nodes.delays[0] = [Some(Duration::from_millis(30)); 3];
+        assert_eq!(nodes.suspicions_within(2000).len(), observers);
+    }
+}
+
 #[test]
 fn no_work_excuses_a_long_delay() {
     let mut nodes = Nodes::new([1.0; 3]);
@@ -363,6 +376,14 @@ fn a_primary_whose_large_packets_are_lost_either_way_is_suspected() {
         let mut nodes = Nodes { loses_large_packets, ..Nodes::new([1.0; 3]) };
         assert_eq!(nodes.suspicions_within(1200), [1, 2].map(|observer| (observer, node(0), Cause::Lossy)));
     }
+}
+
+#[test]
+fn an_overloaded_backup_suspects_a_lossy_link_only_once_that_has_lasted() {
+    let mut nodes =
+        Nodes { pressed: Some(1), loses_large_packets: |from, _| from == 0, ..Nodes::new([1.0; 3]) };
+    assert_eq!(nodes.suspicions_within(1000), [(2, node(0), Cause::Lossy)]);
+    assert_eq!(nodes.suspicions_within(500), [(1, node(0), Cause::Lossy)]);
 }
 
 /// No backup welcomes a primary across releases, so it is deposed as it was then.

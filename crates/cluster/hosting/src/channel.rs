@@ -114,6 +114,8 @@ pub enum Order {
     CpuLimit,
     /// Its clients would do better on that node.
     HandOver(NodeId),
+    /// Whether another machine had better win an election.
+    Reluctant(bool),
     /// Comes with the file of its [board](crate::board).
     Board,
 }

@@ -135,7 +135,7 @@ impl Replica {
         {
             return self.election.start_over(None);
         }
-        let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.rank(self.local.me()));
+        let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.own_rank());
         self.election.next_try = Some(next_try);
         if !self.local.is_vote_saved() || !self.local.is_due(now, next_try) {
             return;
@@ -176,6 +176,12 @@ impl Replica {
         self.local.membership().members().filter(|other| order(other) < order(&member)).count() as u32
     }
 
+    /// The others don't know that it is reluctant, so it stands after the last of them would have.
+    fn own_rank(&self) -> u32 {
+        let behind = if self.local.reluctant { self.local.membership().members().count() as u32 } else { 0 };
+        self.rank(self.local.me()) + behind
+    }
+
     fn request_votes(&mut self) {
         let local = &mut self.local;
         let pre_vote = local.consensus.role() == RaftRole::PreCandidate;
@@ -203,7 +209,7 @@ impl Replica {
             self.election.early = self.trusted(now).map(|_| (now, from, term, last));
             return;
         }
-        let my_rank = self.rank(self.local.me());
+        let my_rank = self.own_rank();
         let last = if pre_vote && self.is_outrun(now, last) { last.max(self.last()) } else { last };
         let (answer_term, granted) = self.local.consensus.consider(from.id, pre_vote, term, last);
         self.shed_old_roles();

@@ -146,6 +146,8 @@ pub enum Input {
     Resign,
     /// This machine is slow, and that one has room. A primary makes one try to hand over to it.
     HandOver(NodeId),
+    /// Whether this machine is slow, or is to lead nothing. The other voters then stand first.
+    Reluctant(bool),
     /// It stops as soon as its status says that it has left.
     Leave,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.

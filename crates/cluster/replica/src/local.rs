@@ -72,6 +72,7 @@ pub(crate) struct Local {
     pub desired: Option<Desired>,
     pub suspended: bool,
     pub resigning: bool,
+    pub reluctant: bool,
     /// Its machine stops at any moment, so it must not lead again.
     pub is_leaving: bool,
     pub end_of_own_term: Option<Position>,
@@ -157,6 +158,7 @@ impl Local {
             desired: None,
             suspended: false,
             resigning: false,
+            reluctant: false,
             is_leaving: false,
             end_of_own_term: hard_state.end_of_own_term,
             hampered: false,

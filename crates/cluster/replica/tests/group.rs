@@ -547,6 +547,21 @@ fn backups_that_are_far_apart_do_not_split_the_vote() {
 }
 
 #[test]
+fn a_reluctant_backup_wins_an_election_only_if_the_other_is_reluctant_too() {
+    for (reluctant, winners) in [(&[1][..], &[2][..]), (&[2], &[1]), (&[1, 2], &[1, 2])] {
+        let mut group = Group::new(Durability::Disk);
+        group.wait(Duration::from_secs(1));
+        let term = group.replicas[0].status().term;
+        group.cut_off[0] = true;
+        reluctant.iter().for_each(|backup| group.replicas[*backup].handle(group.now, Input::Reluctant(true)));
+        (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+        group.wait(Duration::from_millis(120));
+        let mut statuses = winners.iter().map(|it| group.replicas[*it].status());
+        assert!(statuses.any(|it| it.role == Role::Primary && it.term.0 == term.0 + 1), "{reluctant:?}");
+    }
+}
+
+#[test]
 fn one_backup_with_doubts_deposes_nobody() {
     let mut group = Group::new(Durability::Disk);
     let term = group.replicas[0].status().term;

@@ -9,7 +9,7 @@ use super::room::Room;
 use crate::settings::moves::{
     AFTER_A_STOP, CHRONIC, CROWDED_OUT, FULLER_BY, HEADROOM, HEADROOM_IF_CHRONIC, LEAST_ROOM, LEAST_SHARE,
     LINGER, LOST, MORE_IF_ALONE, MORE_IF_EMPTIER, MORE_IF_FASTER, MORE_IF_UNSTEADY, NOTICEABLE, SLOWER_BY,
-    SPARE_IF_FASTER, URGENT,
+    SLOWER_IF_HARMED, SPARE_IF_FASTER, URGENT,
 };
 
 /// What a primary tells its daemon, for each window in which its clients [wait](NOTICEABLE), or are many.
@@ -88,6 +88,12 @@ impl Case<'_> {
         self.waiting.starved.max(self.here.surely_withheld())
     }
 
+    fn is_slower_than(&self, there: Room) -> bool {
+        let is_harmed = self.behind_for >= AFTER_A_STOP && self.waiting.wait >= SLOWER_IF_HARMED.0;
+        self.here.is_slower_than(there)
+            || is_harmed && self.here.withheld[1] >= there.usually_withheld + SLOWER_IF_HARMED.1
+    }
+
     /// Whether no burst or stop explains that.
     fn is_chronic(&self) -> bool {
         self.behind_for >= CHRONIC && self.waiting.wait >= URGENT
@@ -130,7 +136,7 @@ impl Case<'_> {
     /// How many cores that machine must have to spare, if it would do better then.
     fn spare_needed(&self, there: Room) -> Option<f32> {
         let (Self { here, .. }, Waiting { wait, used, used_by_all, is_bulky, .. }) = (self, self.waiting);
-        if here.is_slower_than(there) {
+        if self.is_slower_than(there) {
             return Some(self.gets() * SPARE_IF_FASTER);
         }
         // It may be what fills this machine. If it is silent, that may be for some long work.
@@ -153,7 +159,7 @@ impl Case<'_> {
         let (here, Waiting { wait, used, used_by_all, is_silent, .. }) = (self.here.share?, self.waiting);
         let [used, used_by_all] =
             [*used, used_by_all.unwrap_or(0.0)].map(|it| if *is_silent { 0.0 } else { it });
-        if self.here.is_slower_than(there) {
+        if self.is_slower_than(there) {
             return Some((here * MORE_IF_FASTER).max(used).max(LEAST_SHARE));
         }
         // Its own threads may be the crowd.

@@ -101,7 +101,7 @@ struct Arrival {
 
 #[derive(Default)]
 pub(crate) struct Moves {
-    now: Moment,
+    pub now: Moment,
     led: BTreeMap<ServiceId, Led>,
     /// The primaries on other nodes whose clients have lately waited, and when that was last heard.
     followed: BTreeMap<ServiceId, Moment>,
@@ -219,6 +219,15 @@ impl Moves {
         reading.share.into_iter().for_each(|share| self.trial.note(self.now, share));
     }
 
+    /// Whether no clients of its own primaries have lately waited long.
+    pub fn keeps_up(&self) -> bool {
+        self.behind_at.is_none()
+    }
+
+    pub fn is_robbed(&self) -> bool {
+        self.gauge.is_robbed()
+    }
+
     pub fn is_slow(&self) -> bool {
         self.slow_at.is_some()
     }
@@ -240,7 +249,7 @@ impl Moves {
         let further = unseen.count() as f32 / self.gauge.cores();
         let share = self.trial.share(self.now).map(|share| share / (1.0 + share * further));
         let (spare, usually_spare) = (room.spare - taken, room.usually_spare - taken);
-        let keeps_up = self.behind_at.is_none() && arrivals == 0;
+        let keeps_up = self.keeps_up() && arrivals == 0;
         Some(Room { spare, usually_spare, share, arrivals, keeps_up, ..room })
     }
 

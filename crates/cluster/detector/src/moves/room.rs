@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
-use crate::settings::moves::{BY_CHANCE, LATELY, READINGS, SCATTER_COUNTS_FOR, SLOWER_BY};
+use crate::settings::moves::{BY_CHANCE, LATELY, READINGS, ROBBED, SCATTER_COUNTS_FOR, SLOWER_BY};
 
 /// Of one [`READING`](crate::settings::moves::READING), or of one stop that is longer.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +79,10 @@ impl Gauge {
     /// The readings have ended. The next time, a machine that was unsteady is likely to be so again.
     pub fn pause(&mut self) {
         self.readings.clear();
+    }
+
+    pub fn is_robbed(&self) -> bool {
+        self.readings.len() >= READINGS.start - 1 && self.mean(READINGS.end, |it| it.withheld) >= ROBBED
     }
 
     pub fn cores(&self) -> f32 {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use detector::settings::heartbeats::INTERVAL;
+use detector::settings::moves::ROBBED;
 use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{Cause, Detector, Health, Heartbeat, Peer, Verdict};
 use hosting::channel::Order;
@@ -114,7 +115,7 @@ pub(super) fn start(daemon: Arc<Daemon>, shared: SharedTimes) -> io::Result<()> 
         listened: uptime(),
         absent: Vec::new(),
     };
-    thread::Builder::new().name("verdicts".into()).spawn(move || pass_on(&daemon, found))?;
+    thread::Builder::new().name("verdicts".into()).spawn(move || pass_on(&daemon, shared, found))?;
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
 }
 
@@ -125,7 +126,7 @@ pub(super) fn come_first() {
     }
 }
 
-fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
+fn pass_on(daemon: &Daemon, shared: SharedTimes, findings: mpsc::Receiver<Finding>) {
     come_first();
     let mut favoured = Favoured::default();
     while let Some(finding) = favoured.next_of(&findings) {
@@ -136,6 +137,11 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
                     .and_then(Cause::lack)
                     .into_iter()
                     .for_each(|lack| hosted.note_flight(Flight { from: node, lack }));
+                // An election may follow.
+                let is_robbed = shared.stolen_share() >= ROBBED.into();
+                hosted.set_reluctant(
+                    is_robbed || daemon.is_slow.load(Ordering::Relaxed) || daemon.is_to_lead_nothing(),
+                );
                 hosted.judge_peer(node, verdict, grace);
                 if let Some(cause) = cause {
                     tracing::warn!(service = %hosted.original.name, "suspecting the replica on {node}: {cause}");
@@ -233,8 +239,7 @@ impl HeartbeatLoop {
         self.detector.host_only(|service| all_hosted.contains_key(&service));
         let now = uptime();
         self.detector.set_time(now);
-        let reasons = [&self.daemon.is_on_leave, &self.daemon.has_resigned];
-        self.detector.set_to_lead_nothing(reasons.iter().any(|it| it.load(Ordering::Relaxed)));
+        self.detector.set_to_lead_nothing(self.daemon.is_to_lead_nothing());
         if self.daemon.rebuilds.are_under_way() {
             self.detector.note_pressure(now);
         }

@@ -88,6 +88,8 @@ pub(super) struct Process {
     pub incarnation: Incarnation,
     pub line: Arc<Line>,
     pub board: Board,
+    /// As it was last told.
+    pub is_reluctant: bool,
     /// Whether its jail allows that call.
     pub may_modify_ldt: bool,
     /// Whether it has had a spec under which output doesn't wait for the disks.
@@ -273,6 +275,13 @@ impl Hosted {
 
     pub fn note_flight(&self, flight: Flight) {
         self.status().flight = Some((Instant::now(), flight));
+    }
+
+    pub fn set_reluctant(&self, is_so: bool) {
+        let was_so = self.status().process.as_mut().map(|it| std::mem::replace(&mut it.is_reluctant, is_so));
+        if was_so == Some(!is_so) {
+            self.tell(&Order::Reluctant(is_so));
+        }
     }
 
     pub fn judge_peer(&self, node: NodeId, verdict: Verdict, grace: Duration) {

@@ -108,8 +108,14 @@ impl Ticks {
         Self::parse(now, cores).zip(Self::parse(before, cores)).map(since).unwrap_or_default()
     }
 
+    /// Of the time that the cores have wanted to run. A reading has too few ticks to tell that of a nearly idle machine.
     pub fn stolen_share(self) -> f32 {
-        self.shares().stolen as f32
+        let Shares { idle, stolen } = self.shares();
+        (stolen / (1.0 - idle).max(0.5)) as f32
+    }
+
+    pub fn stolen_time(self) -> Duration {
+        TICK.mul_f64(self.stolen as f64)
     }
 
     pub fn idle_time(self) -> Duration {

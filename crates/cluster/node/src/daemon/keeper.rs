@@ -286,6 +286,7 @@ impl Keeper {
             incarnation,
             line,
             board,
+            is_reluctant: false,
             questions,
             may_modify_ldt: jail.allows_modify_ldt,
             has_run_in_memory: false,

@@ -449,6 +449,10 @@ impl Node {
 }
 
 impl Daemon {
+    fn is_to_lead_nothing(&self) -> bool {
+        [&self.is_on_leave, &self.has_resigned].iter().any(|it| it.load(Ordering::Relaxed))
+    }
+
     fn note_absent(&self, peers: Vec<detector::Peer>) {
         let earlier = std::mem::replace(&mut *self.absent.lock(), peers.clone());
         for hosted in earlier.into_iter().chain(peers).filter_map(|(service, _)| self.hosted(service).ok()) {

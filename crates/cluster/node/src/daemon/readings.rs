@@ -2,7 +2,7 @@
 //!
 //! The host's counters tell the idle time. They miss much of the time that is withheld: by a hypervisor that doesn't
 //! say so, by a freezer, or by work of a higher priority. So a real-time thread takes short sleeps, on each core in
-//! turn, and adds up how late it wakes. A hypervisor may favour a core that has just woken, so its own word counts too.
+//! turn, and adds up how late it wakes. What a hypervisor owns up to is taken from the counters, which have all cores.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -83,10 +83,9 @@ fn read_while(wanted: &Wanted, usual: &Usual, trial: &Trial, give: impl Fn(Readi
     for turn in (0usize..).take_while(|_| wanted.readings.load(Ordering::Relaxed)) {
         let cores = machines_cores();
         let listed = list_of(&cores);
-        if let Some(core) = turn.checked_rem(listed.len()).map(|it| listed[it]) {
-            // If that core has just been taken away, any other will do.
-            let _ = sched_setaffinity(None, &set_of(&[core]));
-        }
+        let own_core = set_of(turn.checked_rem(listed.len()).map(|it| listed[it]).as_slice());
+        // If that core has just been taken away, any other will do.
+        let _ = sched_setaffinity(None, &own_core);
         let (mut woke, mut withheld, mut tried_since) = (began, Duration::ZERO, None);
         trial.take();
         while woke < began + READING {
@@ -104,10 +103,17 @@ fn read_while(wanted: &Wanted, usual: &Usual, trial: &Trial, give: impl Fn(Readi
         // A thread that has just woken is ahead of its share.
         let tried = tried_since.map(|since| woke - since).filter(|tried| *tried >= READING / 2);
         let share = tried.map(|tried| trial.take().div_duration_f32(tried).min(1.0));
-        let (usually_idle, withheld) = (usual.idle_cores(), withheld.max(ticks.stolen_share()));
+        let stolen_here = Ticks::between(&before, &table, &own_core).stolen_time().div_duration_f32(span);
+        let (usually_idle, withheld) =
+            (usual.idle_cores(), with_stolen(withheld, stolen_here, ticks.stolen_share()));
         give(usable(Reading { idle, usually_idle, withheld, cores: listed.len(), share }, taken));
         (began, before) = (woke, table);
     }
+}
+
+/// What one core has lost differs widely from moment to moment, so all cores' stolen share stands in for its own.
+fn with_stolen(withheld_here: f32, stolen_here: f32, stolen_of_all: f32) -> f32 {
+    ((withheld_here - stolen_here).max(0.0) + stolen_of_all).min(1.0)
 }
 
 /// A stop that ends a nap late has on average begun in the middle of it.
@@ -126,6 +132,15 @@ fn usable(counted: Reading, taken: f32) -> Reading {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stolen_time_counts_alike_whichever_core_is_tried_and_adds_to_what_else_is_withheld() {
+        let cores = [(0.0, 0.0), (1.0, 1.0), (0.0, 0.5), (0.75, 0.25)];
+        assert_eq!(
+            cores.map(|(withheld, stolen)| with_stolen(withheld, stolen, 0.25)),
+            [0.25, 0.25, 0.25, 0.75]
+        );
+    }
 
     #[test]
     fn a_full_machine_has_no_idle_cores_for_being_frozen_and_a_robbed_one_keeps_those_that_it_has() {
