@@ -261,7 +261,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
-- [A client can't use a port again for a minute](bug-no-timestamps.md).
+- [A client couldn't use a port again for a minute](bug-no-timestamps.md). TCP timestamps that never change.
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).

@@ -1,10 +1,20 @@
-# A client can't use a port again for a minute
+# A client couldn't use a port again for a minute
 
 - **Showed.** A client that closed first and connected again from the same port got `EADDRNOTAVAIL`. With `tcp_tw_reuse=1` one machine got it after 28,230 short connections. Neither happens with a server on Linux.
 - **Found by** an independent check of clients, by a model.
-- **Cause.** Linux reuses ports in TIME-WAIT only if that connection had timestamps, and [our stack leaves them out](tcp.md). A server on Linux gives the same error with `tcp_timestamps=0`.
-- **Open.** No fix has been built. A timestamp that went back, in a failover or a repeated packet, would make the peer drop sound segments.
-- **Weighed.** One that never changes can't go back. But once timestamps are agreed, a peer may drop any segment that has none.
-  So they could be offered only when no primary of the last release can take over, which the stack isn't told. The probes that gateways and primaries make would need them too, and a cookie has no bit left for them.
-  A mistake there hangs a sound connection, where this bug only refuses a new one.
-- **Test.** `open_bugs::a_client_that_offers_timestamps_*` in `tcp` is expected to fail.
+- **Cause.** Linux reuses ports in TIME-WAIT only if that connection had timestamps, and [our stack left them out](tcp.md). A server on Linux gives the same error with `tcp_timestamps=0`.
+- **Fix.** Connections with the outside have timestamps, in both directions of opening (`tcp/src/connection/timestamps.rs`).
+
+| Question | Not chosen | Chosen |
+|---|---|---|
+| Our timestamp | A clock that is saved with each epoch. It would not go back in a failover. But a primary sends committed packets again as they are, through other gateways, and a gateway puts a late ACK ahead of earlier packets. The peer would drop those | A constant. RFC 7323 wants a clock, to guard the peer against numbers that have come round, and gateways already drop output that is 2 s old |
+| The peer's | To drop old segments by it, which would drop each replay | No check. A packet's age does that |
+| The echo, after a failover | To save it, which is one more record for each connection in each epoch. A value that was saved seldom would make a round trip seem hours long | Zero until the peer is heard, from which Linux takes no time. The handshake's value is saved once, since a server's SYN cookie keeps options there |
+| The echo of a segment that was held | Its timestamp. Linux then times even a segment that it has sent twice, and [an outage would pass for a round trip](bug-outage-as-round-trip.md) | Zero |
+| SYN cookies | One more bit | The client's ACK has timestamps just if its SYN-ACK had. A repeated cookie offers none |
+| Release 0.3 | | They are agreed only once the image has state version 4, when no primary of 0.3 can take over |
+
+- **Gateways** joined only segments with no options into one write, and now join those whose options are equal. One of 0.3 writes each by itself. The keep-alive that a gateway sends for a replaced service has no timestamp, which Linux accepts.
+- **Cost.** 12 bytes in each segment, of 1,308, and one record for each connection.
+- **Not tried:** any peer but Linux and our own stack.
+- **Tests.** `timestamps::*` and `linux::a_client_that_closes_first_uses_its_only_port_again`, in `tcp`. The transfers with Linux under loss and takeovers now have timestamps, and so do three in four of the simulator's clients.

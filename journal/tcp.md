@@ -23,7 +23,7 @@ eight timeouts wait about 400 ms each, without doubling: a stall after a gateway
 little longer than the failure. Later ones stay within 2 s for the first two minutes, for the same reason.
 
 **No timestamps.** They would give better round-trip samples, and a way to make a client drop data
-silently if ours ever went back. Loss is found by order of transmission instead (RACK's idea), with tail probes.
+silently if ours ever went back. Loss is found by order of transmission instead (RACK's idea), with tail probes. They were [added later](bug-no-timestamps.md), for clients' sake.
 
 **One ACK an epoch is too few.** It has room for three SACK blocks, and if it is lost the peer waits
 for a timer. A cut sends as many ACKs as the changed blocks need, and two after several segments.

@@ -9,8 +9,7 @@
 //! What a peer may rely on is saved. Estimates, timers and indexes are not: a loaded stack presumes
 //! that all unacknowledged data was lost, and sends it again.
 //!
-//! Left out on purpose: timestamps (a clock that a peer checks is one more thing that could go
-//! back) and Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast
+//! Left out on purpose: Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast
 //! beyond this stack, and IPv6 other than `::1`, a link-local address and IPv4-mapped addresses.
 
 #![forbid(unsafe_code)]

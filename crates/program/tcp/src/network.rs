@@ -112,7 +112,8 @@ impl Stack {
         };
         match ip.next_header() {
             IpProtocol::Tcp => {
-                let (route, segment) = Segment::parse(from, to, body)?;
+                let (route, mut segment) = Segment::parse(from, to, body)?;
+                segment.timestamps.take_if(|_| !self.allows_timestamps);
                 self.receive_segment(now, route, &segment, journey);
                 Ok(())
             }
@@ -206,7 +207,8 @@ impl Stack {
                 // Our last ACK may be lost, and what comes again need not be the FIN.
                 if ended.last_ack.is_some() && segment.length() > 0 && !opens && !segment.is_reset() {
                     let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
-                    self.outbox.push_segment(route, &ack);
+                    let timestamps = segment.echo();
+                    self.outbox.push_segment(route, &Segment { timestamps, ..ack });
                 }
                 // A peer that goes on after its reset has not sent that itself, and would wait in vain.
                 let has_gone_on = now.earlier_by(journey.elapsed) > ended.at + Journey::PROMPT_WITHIN;

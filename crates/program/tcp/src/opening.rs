@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use state::{Journey, Moment};
 
-use crate::connection::{Connection, Ending};
+use crate::connection::{Connection, Echo, Ending};
 use crate::packet::{HEADERS, Route, Segment};
 use crate::socket::{Owner, Role, Socket};
 use crate::time_wait::Ended;
@@ -85,13 +85,14 @@ impl Stack {
             // The client will send its SYN again.
         } else if !route.is_internal() && self.saved.cookies.are_given(now, is_full, self.last_mark) {
             let (cookie, agreed) = self.saved.cookies.make(now, &self.saved.config.secret, route, syn);
+            let agreed = Segment { timestamps: syn.timestamps, ..agreed };
             let connection = self.connection_from_cookie(now, listener, route, cookie, &agreed);
-            self.outbox.push_segment(route, &connection.syn());
+            self.outbox.push_segment(route, &connection.syn(syn.echo()));
         } else {
             let id = self.add_child(listener, route);
             let mut connection = self.new_connection(id, now, route, earlier);
             connection.synchronize(syn);
-            self.add_connection(id, now, connection);
+            self.add_connection(id, now, connection, syn.timestamps.map(|it| it.value));
         }
         true
     }
@@ -103,7 +104,7 @@ impl Stack {
             if let Some((listener, _)) = self.listener_of(route).filter(|_| !self.routes.contains_key(&route))
             {
                 let connection = self.connection_from_cookie(now, listener, route, cookie, &syn);
-                self.outbox.push_segment(route, &connection.syn());
+                self.outbox.push_segment(route, &connection.syn(None));
             }
         }
     }
@@ -130,11 +131,13 @@ impl Stack {
                 stream.ending = Some(Ending::Abandoned(Error::ConnectionAborted))
             });
         }
+        // A cookie needs no bit for timestamps: its client sends them just if the SYN-ACK that it took had them.
+        let syn = Segment { timestamps: segment.timestamps, ..syn };
         let (id, connection) = (
             self.add_child(listener, route),
             self.connection_from_cookie(now, listener, route, cookie, &syn),
         );
-        self.add_connection(id, now, connection);
+        self.add_connection(id, now, connection, syn.timestamps.map(|it| it.value));
         self.drive(id, now, |stream, _| stream.input_after(segment, journey));
         Some(true)
     }
@@ -260,7 +263,8 @@ impl Stack {
         (socket.role, socket.local, socket.peer, socket.error) =
             (Role::Connecting, route.local, Some(route.peer), None);
         let earlier = self.saved.time_wait.get(route, now, self.resumed);
-        self.add_connection(id, now, self.new_connection(id, now, route, earlier));
+        let offer = (self.allows_timestamps && !route.is_internal()).then_some(Echo::OFFER);
+        self.add_connection(id, now, self.new_connection(id, now, route, earlier), offer);
         self.loop_back(now);
         Ok(())
     }
@@ -277,7 +281,10 @@ impl Stack {
         fits.min(self.saved.sockets[id].options.max_segment.unwrap_or(fits))
     }
 
-    fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection) {
+    fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection, timestamp: Option<u32>) {
+        if let Some(first) = timestamp {
+            self.saved.timestamps.insert(id, first);
+        }
         self.saved.time_wait.remove(connection.route);
         self.saved.connections.insert(id, connection);
         self.index_connection(id, now);

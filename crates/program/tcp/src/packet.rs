@@ -4,13 +4,20 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use smoltcp::phy::ChecksumCapabilities;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket, TcpRepr, TcpSeqNumber};
+use smoltcp::wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket, TcpRepr, TcpSeqNumber, TcpTimestampRepr};
 
 pub(crate) use smoltcp::wire::TcpControl as Control;
 
 pub(crate) const IP_HEADER: usize = 20;
 /// IP and TCP headers without options.
 pub(crate) const HEADERS: u16 = 40;
+/// What timestamps add to those.
+pub(crate) const TIMESTAMPS: u16 = 12;
+/// Some peers take zero for none.
+pub(crate) const OWN_TIMESTAMP: u32 = 1;
+/// Kinds of option.
+const NO_OPERATION: u8 = 1;
+const TIMESTAMPS_KIND: u8 = 8;
 
 /// Input that can't be parsed, or that no honest sender makes.
 #[derive(Debug)]
@@ -49,6 +56,18 @@ impl Route {
 }
 
 #[derive(Clone, Copy, Debug)]
+pub(crate) struct Timestamps {
+    pub value: u32,
+    pub echo: u32,
+}
+
+impl Timestamps {
+    pub fn echoing(echo: u32) -> Self {
+        Self { value: OWN_TIMESTAMP, echo }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Segment<'a> {
     pub control: Control,
     pub seq: u32,
@@ -58,6 +77,7 @@ pub(crate) struct Segment<'a> {
     pub window_shift: Option<u8>,
     pub sack_permitted: bool,
     pub sacks: [Option<(u32, u32)>; 3],
+    pub timestamps: Option<Timestamps>,
     /// How far from `seq` the urgent byte ends.
     pub urgent: Option<u16>,
     pub payload: &'a [u8],
@@ -74,6 +94,7 @@ impl<'a> Segment<'a> {
             window_shift: None,
             sack_permitted: false,
             sacks: [None; 3],
+            timestamps: None,
             urgent: None,
             payload: &[],
         }
@@ -106,6 +127,7 @@ impl<'a> Segment<'a> {
             window_shift: tcp.window_scale,
             sack_permitted: tcp.sack_permitted,
             sacks: tcp.sack_ranges,
+            timestamps: tcp.timestamp.map(|it| Timestamps { value: it.tsval, echo: it.tsecr }),
             urgent: header.urg().then(|| header.urgent_at()),
             payload: tcp.payload,
         };
@@ -125,19 +147,28 @@ impl<'a> Segment<'a> {
             max_seg_size: self.max_segment,
             sack_permitted: self.sack_permitted,
             sack_ranges: self.sacks,
-            timestamp: None,
+            timestamp: self.timestamps.map(|it| TcpTimestampRepr::new(it.value, it.echo)),
             payload: self.payload,
         };
         let (from, to) = route.ipv4();
         let body = start_packet(packet, from, to, IpProtocol::Tcp, tcp.buffer_len());
-        let checksums = ChecksumCapabilities::default();
         let mut header = TcpPacket::new_unchecked(body);
-        tcp.emit(&mut header, &from.into(), &to.into(), &checksums);
+        tcp.emit(&mut header, &from.into(), &to.into(), &ChecksumCapabilities::ignored());
+        // Linux's fast path wants the padding first (RFC 7323, appendix A).
+        if let options @ [TIMESTAMPS_KIND, _, _, _, _, _, _, _, _, _, _, _] = header.options_mut() {
+            options.rotate_right(2);
+            options[..2].fill(NO_OPERATION);
+        }
         if let Some(pointer) = self.urgent {
             header.set_urg(true);
             header.set_urgent_at(pointer);
-            header.fill_checksum(&from.into(), &to.into());
         }
+        header.fill_checksum(&from.into(), &to.into());
+    }
+
+    /// What its timestamp is to be answered with.
+    pub fn echo(&self) -> Option<Timestamps> {
+        self.timestamps.map(|it| Timestamps::echoing(it.value))
     }
 
     pub fn is_reset(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Segments that look right, and yet are not a connection's own: from another time, or from another machine.
 //!
 //! Sequence numbers come round after 4 GiB. A network never keeps a segment for that long, but a gateway may, and
-//! we send no timestamps. So a connection remembers when it passed its last few GiB, and takes nothing older.
+//! a peer need not send timestamps. So a connection remembers when it passed its last few GiB, and takes nothing older.
 //! An outage leaves our own clock in doubt, so it also remembers that by the clocks of the gateways that carried them.
 //!
 //! Machines of different realms may use the same address. One that is shown a segment of the other's

@@ -11,7 +11,7 @@ use state::{Deadlines, LoadError, Map, Moment, Queues, RecordSink, RecordSource,
 use crate::aborted_calls::AbortedCalls;
 use crate::buffers::Buffers;
 use crate::complaints::{COMPLAINT_BYTES, Complaints};
-use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
+use crate::connection::{Connection, Echo, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
 use crate::events::Events;
 use crate::fragments::Fragments;
@@ -52,6 +52,8 @@ state::saved! {
         /// Sockets whose connection failed after the peer's FIN. That is news only to a writer.
         pub finished_by_peer: Map<SocketId, (), 110>,
         histories: Histories,
+        /// The connections that have timestamps, each with [the peer's first](Echo::first).
+        pub timestamps: Map<SocketId, u32, 155>,
         pub ip_options: Map<SocketId, IpOptions, 117>,
         pub arrivals: Queues<SocketId, 118>,
         pub complaints: Complaints,
@@ -91,6 +93,7 @@ pub struct Stack {
     /// When this machine took over, or was last cut off.
     pub(crate) resumed: Moment,
     pub(crate) is_cut_off: bool,
+    pub(crate) allows_timestamps: bool,
     /// As of the last [`Stack::send_owed_resets`].
     pub(crate) has_recent_resets: bool,
     aborted_calls: AbortedCalls,
@@ -137,6 +140,7 @@ impl Stack {
             connections: Map::default(),
             finished_by_peer: Map::default(),
             histories: Map::default(),
+            timestamps: Map::default(),
             ip_options: Map::default(),
             arrivals: Queues::default(),
             complaints: Complaints::default(),
@@ -169,10 +173,17 @@ impl Stack {
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
             is_cut_off: false,
+            allows_timestamps: false,
             has_recent_resets: false,
             counters: Counters::default(),
             timing: Timing::default(),
         }
+    }
+
+    /// New connections with the outside may have timestamps from now on. Call it, also after each load, once no release
+    /// can take over that would send their segments without: a peer may drop those.
+    pub fn allow_timestamps(&mut self) {
+        self.allows_timestamps = true;
     }
 
     pub fn address(&self) -> Ipv4Addr {
@@ -248,6 +259,7 @@ impl Stack {
         self.routes.insert(connection.route, id);
         let mut unsaved = Unsaved::new(id, connection, &self.saved.buffers);
         unsaved.history = self.saved.histories.get(&id).copied().unwrap_or(unsaved.history);
+        unsaved.echo = self.saved.timestamps.get(&id).map(|first| Echo::new(*first, connection));
         self.unsaved.insert(id, unsaved);
         self.drive(id, now, |stream, _| stream.reconsider_window());
     }
@@ -357,6 +369,13 @@ impl Stack {
         if std::mem::replace(&mut stream.unsaved.deadline, deadline) != deadline {
             self.timers.set(id, &mut stream.unsaved.timer, deadline);
         }
+        let first = stream.unsaved.echo.map(|it| it.first);
+        if was_opening && self.saved.timestamps.get(&id) != first.as_ref() {
+            match first {
+                Some(first) => drop(self.saved.timestamps.insert(id, first)),
+                None => drop(self.saved.timestamps.remove(&id)),
+            }
+        }
         if after != before {
             self.saved.connections[id] = *after;
             stream.unsaved.history.save(id, after, &mut self.saved.histories);
@@ -400,6 +419,7 @@ impl Stack {
         self.saved.buffers.end_connection(id);
         self.saved.provenance.remove(id);
         self.saved.histories.remove(&id);
+        self.saved.timestamps.remove(&id);
         for next in self.aborted_calls.remove(route.peer, id) {
             self.drive(next, now, |_, _| ());
         }

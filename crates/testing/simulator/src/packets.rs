@@ -31,7 +31,12 @@ pub fn client_at(address: Ipv4Addr) -> Option<usize> {
 }
 
 pub fn new_stack(address: Ipv4Addr, secret: [u8; 32]) -> Stack {
-    Stack::new(Config { address, mtu: wire::traffic::MTU, secret })
+    let mut stack = Stack::new(Config { address, mtu: wire::traffic::MTU, secret });
+    // Some clients have none.
+    if address == *SERVICE.ip() || !secret[0].is_multiple_of(4) {
+        stack.allow_timestamps();
+    }
+    stack
 }
 
 /// The epoch travels in two fields of the IP header that neither gateways nor TCP act on.

@@ -109,6 +109,7 @@ impl Program {
 
     pub fn restore(now: Moment, heap: Heap, records: &dyn RecordSource, random: SmallRng) -> Self {
         let mut stack = Stack::load(records).expect("a stack loads what it has saved");
+        stack.allow_timestamps();
         stack.resume_after_takeover(now);
         Self { owes_exit: !heap.is_running(), ..Self::around(stack, heap, random) }
     }

@@ -116,7 +116,7 @@ impl Queue {
             }
             packets => {
                 let head = train.head();
-                let payloads = packets.iter().map(|packet| IoSlice::new(&packet[offload::HEADERS..]));
+                let payloads = packets.iter().map(|packet| IoSlice::new(&packet[train.headers()..]));
                 rustix::io::writev(
                     &self.device,
                     &Vec::from_iter([IoSlice::new(&head)].into_iter().chain(payloads)),

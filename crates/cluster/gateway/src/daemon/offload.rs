@@ -8,8 +8,8 @@ use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber, UdpPacket};
 use wire::traffic::MTU;
 
 pub(super) const NOTE: usize = 10;
-/// IP and TCP without options, as our TCP sends data.
-pub(super) const HEADERS: usize = 40;
+/// IP and TCP without options.
+const HEADERS: usize = 40;
 const IP_HEADER: usize = 20;
 const UDP_HEADER: usize = 8;
 const TCP_CHECKSUM_AT: u16 = 16;
@@ -126,28 +126,31 @@ fn fill_checksum(packet: &mut [u8]) -> Option<()> {
 #[derive(Default)]
 pub(super) struct Train {
     packets: Vec<Bytes>,
+    /// The length of each one's headers, and of all their data.
+    headers: usize,
     payload: usize,
 }
 
-/// The sequence number of a segment that has only data, and no header of unusual length.
-fn plain_sequence(packet: &[u8]) -> Option<TcpSeqNumber> {
+/// The sequence number of a segment that has only data, behind TCP options that make its headers so long.
+fn plain_sequence(packet: &[u8], headers: usize) -> Option<TcpSeqNumber> {
     let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Tcp)?;
     let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
     let is_whole = !ip.more_frags() && ip.frag_offset() == 0 && usize::from(ip.total_len()) == packet.len();
-    let is_usual = usize::from(ip.header_len()) == IP_HEADER && tcp.payload().len() + HEADERS == packet.len();
-    let has_only_data = is_usual && packet[TCP_FLAGS_AT] & !PUSH == ACK && packet.len() > HEADERS;
+    let is_usual = usize::from(ip.header_len()) == IP_HEADER && tcp.payload().len() + headers == packet.len();
+    let has_only_data = is_usual && packet[TCP_FLAGS_AT] & !PUSH == ACK && packet.len() > headers;
     (is_whole && has_only_data).then(|| tcp.seq_number())
 }
 
 impl Train {
     pub fn start(&mut self, packet: Bytes) {
         self.packets.clear();
-        self.payload = 0;
+        let tcp_header = packet.get(TCP_FLAGS_AT - 1).map_or(0, |it| usize::from(it >> 4) * 4);
+        (self.headers, self.payload) = (HEADERS.max(IP_HEADER + tcp_header), 0);
         self.push(packet);
     }
 
     pub fn push(&mut self, packet: Bytes) {
-        self.payload += packet.len().saturating_sub(HEADERS);
+        self.payload += packet.len().saturating_sub(self.headers);
         self.packets.push(packet);
     }
 
@@ -155,32 +158,41 @@ impl Train {
         &self.packets
     }
 
+    pub fn headers(&self) -> usize {
+        self.headers
+    }
+
     /// Whether cutting the longer train up again would give this packet back.
     pub fn takes(&self, next: &[u8]) -> bool {
         let (Some(first), Some(last)) = (self.packets.first(), self.packets.last()) else { return false };
-        let fits = (HEADERS + LEAST_SEGMENT..=last.len()).contains(&first.len())
+        let fits = (self.headers + LEAST_SEGMENT..=last.len()).contains(&first.len())
             && next.len() <= first.len()
             && self.payload + next.len() <= u16::MAX.into();
-        // The addresses and ports, the acknowledgement, and the window.
-        let is_alike =
-            || [12..24, 28..32, 34..36].into_iter().all(|field| first[field.clone()] == next[field]);
+        // The addresses and ports, the acknowledgement, the window, and the options.
+        let is_alike = || {
+            [12..24, 28..32, 34..36, HEADERS..self.headers]
+                .into_iter()
+                .all(|field| first[field.clone()] == next[field])
+        };
         fits && last[TCP_FLAGS_AT] == ACK
-            && plain_sequence(first).is_some_and(|start| plain_sequence(next) == Some(start + self.payload))
+            && plain_sequence(first, self.headers)
+                .is_some_and(|start| plain_sequence(next, self.headers) == Some(start + self.payload))
             && is_alike()
     }
 
     /// The note and the headers that go before the payloads of two packets or more.
     pub fn head(&self) -> Vec<u8> {
         let (first, last) = (&self.packets[0], &self.packets[self.packets.len() - 1]);
-        let mut ip = Ipv4Packet::new_unchecked(first[..HEADERS].to_vec());
-        ip.set_total_len((HEADERS + self.payload) as u16);
+        let mut ip = Ipv4Packet::new_unchecked(first[..self.headers].to_vec());
+        ip.set_total_len((self.headers + self.payload) as u16);
         ip.fill_checksum();
         let mut headers = ip.into_inner();
         headers[TCP_FLAGS_AT] = last[TCP_FLAGS_AT];
         // Linux completes the checksum from the sum of the pseudo-header.
-        let sum = pseudo_header_sum(&headers, HEADERS - IP_HEADER + self.payload);
+        let sum = pseudo_header_sum(&headers, self.headers - IP_HEADER + self.payload);
         TcpPacket::new_unchecked(&mut headers[IP_HEADER..]).set_checksum(sum);
-        let fields = [HEADERS as u16, (first.len() - HEADERS) as u16, IP_HEADER as u16, TCP_CHECKSUM_AT];
+        let fields =
+            [self.headers as u16, (first.len() - self.headers) as u16, IP_HEADER as u16, TCP_CHECKSUM_AT];
         [&[NEEDS_CHECKSUM, TCP_SEGMENTS], fields.map(u16::to_le_bytes).as_flattened(), &headers].concat()
     }
 }
@@ -203,7 +215,7 @@ mod tests {
     }
 
     fn written(train: &Train) -> Vec<u8> {
-        train.packets().iter().fold(train.head(), |all, packet| [&all, &packet[HEADERS..]].concat())
+        train.packets().iter().fold(train.head(), |all, packet| [&all, &packet[train.headers()..]].concat())
     }
 
     #[test]
@@ -220,6 +232,24 @@ mod tests {
             train.push(next);
         }
         let mut cut = Vec::new();
+        split(&written(&train), |packet| cut.push(packet));
+        assert_eq!(cut, train.packets());
+    }
+
+    #[test]
+    fn segments_with_timestamps_form_a_train_if_those_are_the_same() {
+        let stamped = |index, echo| {
+            let mut packet = segment(index, ACK, 1012).to_vec();
+            packet[HEADERS..][..12].copy_from_slice(&[1, 1, 8, 10, 0, 0, 0, 1, 0, 0, 0, echo]);
+            packet[TCP_FLAGS_AT - 1] = 0x80;
+            fill_checksum(&mut packet);
+            Bytes::from(packet)
+        };
+        let (mut train, mut cut) = (Train::default(), Vec::new());
+        train.start(stamped(0, 7));
+        assert!(!train.takes(&stamped(1, 8)) && !train.takes(&segment(1, ACK, 1000)));
+        assert!(train.takes(&stamped(1, 7)));
+        train.push(stamped(1, 7));
         split(&written(&train), |packet| cut.push(packet));
         assert_eq!(cut, train.packets());
     }

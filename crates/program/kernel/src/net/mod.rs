@@ -168,6 +168,11 @@ impl Kernel {
         self.with_stack(|stack| stack.released(mark, now));
     }
 
+    /// See [`tcp::Stack::allow_timestamps`].
+    pub fn allow_timestamps(&mut self) {
+        self.with_stack(tcp::Stack::allow_timestamps);
+    }
+
     /// See [`tcp::Stack::set_cut_off`].
     pub fn set_cut_off(&mut self, now: Moment, is_cut_off: bool) {
         self.with_stack(|stack| stack.set_cut_off(now, is_cut_off));

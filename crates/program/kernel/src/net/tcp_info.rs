@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tcp::{Info, Statistics};
 
+const HAS_TIMESTAMPS: u8 = 1;
 const HAS_SACK: u8 = 2;
 const HAS_WINDOW_SCALE: u8 = 4;
 /// Of `enum tcp_ca_state`.
@@ -55,7 +56,8 @@ impl TcpInfo {
             timeouts: it.timeouts,
             keep_alives: it.keep_alives,
             backoff: it.timeouts,
-            options: HAS_SACK * u8::from(it.has_sack)
+            options: HAS_TIMESTAMPS * u8::from(it.has_timestamps)
+                + HAS_SACK * u8::from(it.has_sack)
                 + HAS_WINDOW_SCALE * u8::from(it.window_shifts.is_some()),
             window_shifts: it.window_shifts.map_or(0, |[peers, ours]| peers | ours << 4),
             timeout_micros: micros(it.timeout),

@@ -15,6 +15,7 @@ mod reminders;
 mod stale;
 mod statistics;
 mod timers;
+mod timestamps;
 
 use std::time::Duration;
 
@@ -30,8 +31,9 @@ use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
+pub(crate) use self::timestamps::Echo;
 use crate::buffers::Buffers;
-use crate::packet::{Control, Route, Segment};
+use crate::packet::{Control, Route, Segment, TIMESTAMPS, Timestamps};
 use crate::socket::Socket;
 use crate::{Error, Ready, SocketId, State};
 
@@ -47,6 +49,7 @@ pub(crate) const LEAST_SEGMENT: u16 = 64;
 pub(crate) struct Connection {
     pub state: State,
     pub route: Route,
+    /// The most data in one of ours, beside any timestamps.
     pub segment_size: u16,
     sack: bool,
     /// `None` if the peer doesn't scale windows, in which case neither do we.
@@ -101,6 +104,7 @@ impl Connection {
         self.state = State::SynReceived;
         self.segment_size =
             self.segment_size.min(syn.max_segment.unwrap_or(DEFAULT_SEGMENT).max(LEAST_SEGMENT));
+        self.segment_size -= if syn.timestamps.is_some() { TIMESTAMPS } else { 0 };
         self.sack = syn.sack_permitted;
         self.peer_shift = syn.window_shift;
         self.largest_peer_window = syn.window.into();
@@ -117,10 +121,12 @@ impl Connection {
     }
 
     /// Our SYN or SYN-ACK.
-    pub fn syn(&self) -> Segment<'static> {
+    pub fn syn(&self, timestamps: Option<Timestamps>) -> Segment<'static> {
+        let are_agreed = timestamps.is_some() && self.state != State::SynSent;
         Segment {
+            timestamps,
             window: (self.edge - self.received).clamp(0, u16::MAX.into()) as u16,
-            max_segment: Some(self.segment_size),
+            max_segment: Some(self.segment_size + if are_agreed { TIMESTAMPS } else { 0 }),
             window_shift: self.peer_shift.map(|_| WINDOW_SHIFT),
             sack_permitted: self.sack,
             ..Segment::bare(Control::Syn, self.isn, (self.state != State::SynSent).then(|| self.next_ack()))
@@ -249,6 +255,7 @@ pub(crate) struct Unsaved {
     /// When [`Stack::ask_peers`](crate::Stack::ask_peers) first probed the peer, until that has caught up.
     asked_at: Option<Moment>,
     pub exchange: crate::timing::Exchange,
+    pub echo: Option<Echo>,
 }
 
 impl Unsaved {
@@ -277,7 +284,13 @@ impl Unsaved {
             was_read_to_end: false,
             asked_at: None,
             exchange: Default::default(),
+            echo: None,
         }
+    }
+
+    /// Of each segment's headers, beyond the least.
+    pub fn options_length(&self) -> u16 {
+        self.echo.map_or(0, |_| TIMESTAMPS)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -349,7 +362,7 @@ impl Stream<'_> {
 
     /// The path takes only smaller segments, so those in flight are lost.
     pub fn shrink_segments(&mut self, size: u16) {
-        let connection = &mut self.connection;
+        let (connection, size) = (&mut self.connection, size - self.unsaved.options_length());
         if size < connection.segment_size {
             connection.segment_size = size;
             self.unsaved.flight = Flight::presuming_lost(connection.acked..connection.sent, size);

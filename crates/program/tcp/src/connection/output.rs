@@ -101,13 +101,17 @@ impl Stream<'_> {
     fn segment(&self, control: Control, offset: i64, window: u16) -> Segment<'static> {
         let connection = &self.connection;
         let ack = (connection.state != State::SynSent).then(|| connection.next_ack());
-        Segment { window, ..Segment::bare(control, connection.seq(offset), ack) }
+        Segment {
+            window,
+            timestamps: self.timestamps(),
+            ..Segment::bare(control, connection.seq(offset), ack)
+        }
     }
 
     fn emit_range(&self, range: Range<i64>, window: u16, emit: Emit) {
         let connection = &self.connection;
         if range.start == 0 {
-            return emit(&connection.syn());
+            return emit(&connection.syn(self.timestamps()));
         }
         let control = match range.end - self.written() {
             1.. => Control::Fin,

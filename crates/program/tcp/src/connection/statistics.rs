@@ -55,6 +55,7 @@ pub struct Statistics {
     pub bytes_unsent: u64,
     pub path_mtu: u32,
     pub has_sack: bool,
+    pub has_timestamps: bool,
     /// The peer's and ours.
     pub window_shifts: Option<[u8; 2]>,
     pub receive_window: u32,
@@ -95,8 +96,11 @@ impl Stack {
             bytes_acknowledged: (connection.acked - i64::from(!socket.holds_port)).max(0) as u64,
             bytes_received: (connection.received - 1).max(0) as u64,
             bytes_unsent: (connection.buffer_start() + written - connection.sent.max(1)).max(0) as u64,
-            path_mtu: link_mtu.min(connection.segment_size.saturating_add(HEADERS)).into(),
+            path_mtu: link_mtu
+                .min(connection.segment_size.saturating_add(HEADERS + unsaved.options_length()))
+                .into(),
             has_sack: connection.sack,
+            has_timestamps: unsaved.echo.is_some(),
             window_shifts: connection.peer_shift.map(|peers| [peers, WINDOW_SHIFT]),
             receive_window: (connection.edge - connection.received).max(0) as u32,
             timeouts,

@@ -90,6 +90,7 @@ fn socket_call(script: &mut Script, open: &mut Vec<SocketId>, random: &mut Dice)
 fn mix(random: &mut Dice) {
     let mut script = Script::listening();
     script.peer_has_sack = random.random();
+    script.peer_clock = script.peer_has_sack.then_some(u32::MAX);
     let mut open = vec![script.handshake(), script.listener, script.stack.open(Protocol::Udp, Family::V4)];
     script.stack.bind(open[2], (SERVICE, PORT).into()).unwrap();
     script.write(open[0], 1);

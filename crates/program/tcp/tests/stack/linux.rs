@@ -10,10 +10,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use state::Moment;
-use tcp::Options;
+use tcp::{Family, Options, Protocol};
 
 use crate::transfer::{CHUNK, Endpoint, Link, stream_bytes};
-use crate::{CLIENT, PORT, SERVICE};
+use crate::{CLIENT, PORT, SERVICE, new_stack};
 
 const LENGTH: usize = 100_000_000;
 
@@ -104,4 +104,49 @@ fn a_hundred_megabytes_cross_each_way_with_long_epochs_and_takeovers() {
 #[test]
 fn a_hundred_megabytes_cross_each_way_under_loss_with_no_takeover_to_help() {
     exchange_with_linux(9000, 0.05, Duration::ZERO, Duration::from_secs(3600));
+}
+
+#[test]
+fn a_client_that_closes_first_uses_its_only_port_again() {
+    const CALLS: usize = 3;
+    let mut device = isolated_device(1400);
+    for (name, value) in [("tcp_tw_reuse", "1"), ("ip_local_port_range", "40000 40000")] {
+        std::fs::write(format!("/proc/sys/net/ipv4/{name}"), value).unwrap();
+    }
+    let client = thread::spawn(|| {
+        for _ in 0..CALLS {
+            // Linux keeps the port for a second, and without timestamps for a minute.
+            let began = Instant::now();
+            let mut stream = loop {
+                match TcpStream::connect((SERVICE, PORT)) {
+                    Ok(stream) => break stream,
+                    Err(error) => assert!(began.elapsed() < Duration::from_secs(30), "{error}"),
+                }
+                thread::sleep(Duration::from_millis(50));
+            };
+            stream.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+        }
+    });
+    let mut stack = new_stack(SERVICE, 1400);
+    let listener = stack.open(Protocol::Tcp, Family::V4);
+    stack.bind(listener, (SERVICE, PORT).into()).unwrap();
+    stack.listen(listener, 1).unwrap();
+    let (start, mut buffer, mut open) = (Instant::now(), vec![0; CHUNK], Vec::new());
+    while !client.is_finished() {
+        let now = Moment(0) + start.elapsed();
+        while let Ok(length) = device.read(&mut buffer) {
+            stack.receive(now, &buffer[..length]);
+        }
+        stack.advance(now);
+        open.extend(stack.accept(listener).map(|(id, _)| id));
+        if let Some(id) = open.pop_if(|id| stack.recv(now, *id, &mut buffer).is_ok()) {
+            stack.close(now, id);
+        }
+        let mark = stack.transmit(now, &mut |packet| device.write_all(packet).unwrap());
+        stack.released(mark, now);
+        thread::sleep(Duration::from_millis(1));
+    }
+    client.join().unwrap();
+    assert_eq!(stack.counters().resets_sent, 0);
 }

@@ -9,7 +9,6 @@ mod last_words;
 mod linux;
 mod lossy;
 mod marking;
-mod open_bugs;
 mod patience;
 mod provenance;
 mod reminders;
@@ -18,6 +17,7 @@ mod script;
 mod segments;
 mod stale;
 mod takeover;
+mod timestamps;
 mod timing;
 mod transfer;
 
@@ -36,11 +36,14 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
 }
 
 fn new_stack(address: Ipv4Addr, mtu: u16) -> Stack {
-    Stack::new(Config { address, mtu, secret: [address.octets()[3]; 32] })
+    let mut stack = Stack::new(Config { address, mtu, secret: [address.octets()[3]; 32] });
+    stack.allow_timestamps();
+    stack
 }
 
 /// Adds the stack's changes to `records`, and replaces it with what loads from them.
 fn reload(stack: &mut Stack, records: &mut MemoryRecords) {
     stack.save_changes(records);
     *stack = Stack::load(records).unwrap();
+    stack.allow_timestamps();
 }

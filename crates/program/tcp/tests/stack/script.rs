@@ -26,6 +26,10 @@ pub struct Script {
     pub own_isn: u32,
     pub peer_window: u16,
     pub peer_has_sack: bool,
+    /// The peer's segments have timestamps while it has a clock.
+    pub peer_clock: Option<u32>,
+    /// Those of the stack's latest segment: its own, and the echo.
+    pub own_timestamps: Option<(u32, u32)>,
     /// The window field of the stack's latest segment.
     pub own_window: u16,
     pub mark: Mark,
@@ -66,6 +70,8 @@ impl Script {
             own_isn: 0,
             peer_window: 60_000,
             peer_has_sack: true,
+            peer_clock: None,
+            own_timestamps: None,
             own_window: 0,
             mark: Mark(0),
             records: MemoryRecords::default(),
@@ -112,7 +118,7 @@ impl Script {
             max_seg_size: syn.then_some(SEGMENT as u16),
             sack_permitted: syn && self.peer_has_sack,
             sack_ranges: std::array::from_fn(|_| sacks.next()),
-            timestamp: None,
+            timestamp: self.peer_clock.map(|it| smoltcp::wire::TcpTimestampRepr::new(it, 1)),
             payload: &(start..end).map(|offset| offset as u8).collect::<Vec<_>>(),
         };
         let mut body = vec![0; tcp.buffer_len()];
@@ -133,6 +139,7 @@ impl Script {
             (self.own_isn, self.own_port) = (tcp.seq_number.0 as u32, tcp.src_port);
         }
         self.own_window = tcp.window_len;
+        self.own_timestamps = tcp.timestamp.map(|it| (it.tsval, it.tsecr));
         let flag = match tcp.control {
             TcpControl::Syn => "S",
             TcpControl::Fin => "F",

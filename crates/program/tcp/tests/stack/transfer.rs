@@ -173,6 +173,7 @@ impl Endpoint {
         assert_eq!(self.stack.counters().resets_sent, 0);
         self.held.clear();
         (self.stack, self.program) = (Stack::load(&self.committed.0).unwrap(), self.committed.1);
+        self.stack.allow_timestamps();
         self.stack.resume_after_takeover(now);
         self.recent.iter().for_each(|packet| self.stack.receive(now, packet));
     }
