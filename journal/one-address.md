@@ -22,3 +22,4 @@ after 15 minutes, as if the machine had vanished. [Later](bug-unheard-reset.md),
 
 **`dev`'s blackhole route** was there, but was added a few milliseconds after forwarding was turned on. A SYN in that gap got "network unreachable".
 `gateways::a_connect_waits_while_every_gateway_restarts` failed on its first run before the two steps were swapped.
+It later failed once more, with "no route to host". The lab has no ARP, so we infer that a SYN was routed just before forwarding was turned on, and refused just after. Both steps now come before the gateway's link.

@@ -80,11 +80,6 @@ impl Lab {
                 daemon.env("UNDERSTUDY_HOME", self.folder(machine));
             }
             Machine::Gateway(_) => {
-                // Until the gateway's own route is there, clients must hear nothing, and not "unreachable".
-                // So this comes before forwarding is turned on.
-                network
-                    .run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
-                network.tune(&[("ipv4/ip_forward", "1"), ("ipv4/ip_early_demux", "0")])?;
                 // A packet must leave when it is admitted, and not wait for ARP, or captures would mislead.
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;

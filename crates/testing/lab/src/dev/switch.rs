@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use control::home::DEFAULT_SERVICE_NETWORK;
 use serde::{Deserialize, Serialize};
 
 use super::layout::Machine;
@@ -34,6 +35,12 @@ impl Switch {
     ) -> Result<Namespace> {
         let namespace = Namespace::create()?;
         namespace.tune(&[NO_IPV6, ("ipv4/conf/all/rp_filter", "0"), ("ipv4/conf/default/rp_filter", "0")])?;
+        if matches!(machine, Machine::Gateway(_)) {
+            // Until the gateway's own route is there, clients must hear nothing, and not "unreachable".
+            // So both come before its link: a packet that meets either change halfway is refused.
+            namespace.run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
+            namespace.tune(&[("ipv4/ip_forward", "1"), ("ipv4/ip_early_demux", "0")])?;
+        }
         let (hardware, peer) = (machine.hardware_address(), namespace.path());
         // What is sent to a dead machine must not be copied to every port, which in a large cluster would take
         // most of the host. So nobody asks for addresses, and nodes, which always speak first, get no floods.
