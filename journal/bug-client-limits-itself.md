@@ -13,9 +13,11 @@
 | BBR, at c8f850c | 3 of 6 | 13.2 |
 | Reno | 4 of 20 | 12.0 |
 | Reno, with the timer capped at 1.5 s | 0 of 8 | 1.9 |
+| BBR, with timestamps | 3 of 4 | 6.9 |
+| Reno, with timestamps | 1 of 4 | 17.8 |
 
-- **Open.** Only the client has those bytes, and it decides when to send them. But one client kept its back-off across ACKs that advanced, and [TCP timestamps](bug-no-timestamps.md) would probably have ended that. They were not tried.
-- **The test** counted waits that the promise `gateway-loss` excuses, so its clients now have the last row's settings. Its cuts, load and limit are the same.
+- **Open.** Only the client has those bytes, and it decides when to send them. But one client kept its back-off across ACKs that advanced, so we guessed that [TCP timestamps](bug-no-timestamps.md) would end that. They didn't end the waits, as the last two rows show, which were run beside builds.
+- **The test** counted waits that the promise `gateway-loss` excuses, so its clients now have Reno and that cap. Its cuts, load and limit are the same.
   An independent check of that change, by a model, called it a loosening: the cap also helps in cuts that the gateways survive, and could hide a missing replay.
   So `power::power_cuts_that_the_gateways_survive_*` has clients with no cap. Neither test has clients with BBR. Stricter still would be default clients, excused only while a capture shows that no gateway has their bytes.
   With the gateways' replay taken out, that new test still passed three times, with waits of 1.6 to 2.8 s. So outages this short don't show a missing replay, with or without a cap.
