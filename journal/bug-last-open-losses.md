@@ -88,3 +88,11 @@ It doesn't refuse, or an honest torn write would force `--accept-loss`.
 ## Fresh seeds
 
 With these changes, 3,200 fresh seeds of `old-bytes`, 2,000 of the usual mix and 300 of each other mix all passed, with 94,000 last requests. The simulator has no gateway of 0.3 and no deferral, so those rest on the unit tests and on `old_bytes::mixed_releases`.
+
+Of the next 7,000 of `old-bytes`, three failed. Each also fails without any of these changes. With these three mended, 5,000 more passed.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 82001009 | A gateway froze just after a drain. When it woke, a message that the drained node had relayed lay first in its queue. The direct way seemed to have been silent for 0.7 s, so the whole backlog went to a replica that had been deleted | That silence counts up to when the relayed message can have come. Test: `a_gateways_own_standstill_*`, in `gateway` |
+| 83003628 | After a hold of 3.7 s, a frozen gateway's request was sorted ahead of a healthy one's last request, which it could precede by 93 ms. The verdict then added 3.5 ms for drift, and took that for stale. Counting the drift did not mend the seed: two copies of the first request were dated 1 ms apart, and the earlier pulled the other along | The sorting allows for both. Test: `a_last_request_goes_ahead_of_a_frozen_*`, in `ingress`, for the drift |
+| 82001481 | A false alarm. The request had gone in, but no client had yet seen a later epoch, since the gateway was far and the program never slept | The check waits up to 3 s for that before it fails. A request that is lost never passes it |

@@ -250,9 +250,7 @@ impl Horizon {
             false => clock.latest(came) - self.unexplained(id, clock),
         };
         let is_prompt = !is_held && journey.is_prompt() && arrived - by_ours < nanos(Journey::PROMPT_WITHIN);
-        // The clocks may have drifted apart since it came. After a long hold, allowing for all of that would leave no margin.
-        let drift = (nanos(journey.elapsed) / DRIFT).min(TOGETHER / 2);
-        if !is_prompt && lead(by_ours - drift) > TOGETHER {
+        if !is_prompt && lead(by_ours - drift(journey)) > TOGETHER {
             Ahead::MuchNewer
         } else if lead(clock.earliest(came)) > 0 {
             Ahead::PerhapsNewer
@@ -349,6 +347,11 @@ fn dates(at: Nanos, journey: &Journey) -> (Nanos, Nanos) {
         return (came, came);
     }
     (came, if journey.is_repeat { at.min(came + nanos(journey.doubt)) } else { at })
+}
+
+/// The clocks may have drifted apart since a packet came. After a long hold, allowing for all of that would leave no margin.
+pub(crate) fn drift(journey: &Journey) -> Nanos {
+    (nanos(journey.elapsed) / DRIFT).min(TOGETHER / 2)
 }
 
 /// The latest that its place can be.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wire::packet::Headers;
 
-use crate::horizon::{Horizon, TICK, TOGETHER};
+use crate::horizon::{Horizon, TICK, TOGETHER, drift};
 use crate::time::{LONG_AGO, Nanos};
 use crate::{Entry, is_request};
 
@@ -26,7 +26,11 @@ fn go_by_dates<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: imp
     let last_requests = entries
         .iter()
         .filter(|it| is_sure(it) && it.headers().is_some_and(|it| is_request(it) && is_abandoned(it)));
-    let mut last_requests = Vec::from_iter(last_requests.map(|it| it.dates(horizon)));
+    // Each with the date by which it will be judged, and its turn.
+    let mut last_requests = Vec::from_iter(last_requests.map(|it| {
+        let (came, latest) = it.dates(horizon);
+        (came - it.journey().map_or(0, drift), came.midpoint(latest))
+    }));
     last_requests.sort_unstable();
     for entry in entries {
         let (came, latest) = entry.dates(horizon);
@@ -37,9 +41,9 @@ fn go_by_dates<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: imp
         } else if is_repeat && !entry.headers().is_some_and(&is_abandoned) {
             latest
         } else {
-            let at_risk = last_requests.partition_point(|(its, _)| *its + TOGETHER < latest);
-            let last =
-                last_requests[..at_risk].last().map_or(LONG_AGO, |(came, latest)| came.midpoint(*latest));
+            // Another copy of it goes along, and may be dated a tick later.
+            let at_risk = last_requests.partition_point(|(its, _)| *its + TOGETHER < latest + TICK);
+            let last = last_requests[..at_risk].last().map_or(LONG_AGO, |(_, turn)| *turn);
             // That leaves room for its gateway's earlier packets.
             (last + TICK).max(came).min(latest)
         };

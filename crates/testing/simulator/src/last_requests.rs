@@ -86,8 +86,20 @@ impl World {
                     .iter()
                     .any(|it| self.requests.copies(*it).any(|it| is_much_newer(it) && it.1 < self.calm_at));
             if !is_excused && !was_cut_off && !self.requests.was_passed_by_reset(request) {
+                self.await_last_request(request, cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It counts as carried out only once a client has seen a later epoch, which may still be on its way.
+    fn await_last_request(&mut self, request: RequestId, cause: &str) -> Result<(), Failure> {
+        let limit = self.now + STALL_LIMIT;
+        while !self.oracle.carried_out().any(|it| it == request) {
+            if self.now >= limit {
                 return Err(self.failure(&format!("last request {} was lost after {cause}", request.0)));
             }
+            self.run_for(LOOK)?;
         }
         Ok(())
     }

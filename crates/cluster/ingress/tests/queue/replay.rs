@@ -60,6 +60,23 @@ fn what_was_reset_in_a_frozen_gateway_does_not_cost_another_gateway_its_last_req
     assert_eq!(bench.take().replace(RESET, ""), "abX");
 }
 
+/// After a long hold, the allowance for drift decides whether it is overtaken.
+#[test]
+fn a_last_request_goes_ahead_of_a_frozen_gateways_backlog_however_narrowly_that_would_overtake_it() {
+    for before_thaw in 60..110 {
+        let mut bench = after_a_hold();
+        for (port, name, index, journey) in [
+            (1, 'x', 0, Journey { doubt: 800 * MS, ..repeat(15_800) }),
+            (2, 'a', 1, repeat(15_000 + before_thaw)),
+        ] {
+            [name, RESET].into_iter().for_each(|name| bench.bring(index, (port, name), journey));
+        }
+        bench.finish_replay();
+        bench.wait(1);
+        assert!(bench.take().contains('a'), "{before_thaw}");
+    }
+}
+
 #[test]
 fn a_frozen_gateways_last_requests_go_in_their_order_and_behind_only_those_that_they_would_overtake() {
     for (age, expected) in [(350, "abcd"), (800, "dABC"), (1150, "dabc")] {
