@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
-use model::{MacAddress, Stdin, Sysctl};
+use model::{MacAddress, Setting, Stdin};
 use sandbox::Signal;
 use sandbox::base::{self, CopySpec, OciImage, Originals, Owners};
 use tempfile::TempDir;
@@ -61,7 +61,7 @@ pub struct ProgramOptions {
     /// The MAC address that the program sees, as for a licence. No packet has it
     #[arg(long, value_name = "MAC")]
     mac_address: Option<MacAddress>,
-    /// Set one of the kernel's values for keep-alive, backlogs, socket buffers or System V limits
+    /// Set one of the kernel's values in /proc/sys. `status` names those that have no effect
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_sysctl)]
     sysctl: Vec<(String, String)>,
     /// The limit on pages touched and on the kernel's objects [default: 4G]
@@ -305,8 +305,8 @@ fn parse_hostname(text: &str) -> Result<String, &'static str> {
 fn parse_sysctl(text: &str) -> Result<(String, String), String> {
     let (name, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
     let name = name.trim().replace('/', ".");
-    let numbers = Vec::from_iter(Sysctl::parse(&name, value)?.iter().map(|(_, number)| number.to_string()));
-    Ok((name, numbers.join(" ")))
+    let value = Setting::parse(&name, value)?.text.replace('\t', " ");
+    Ok((name, value))
 }
 
 fn parse_millicores(text: &str) -> Result<u32, &'static str> {

@@ -107,6 +107,8 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
             "these were first opened after a move, before it had a tree, and may differ between machines: {files}"
         )
     });
+    let model::Unmet { missed_paths, ineffective_settings } = &service.status.unmet;
+    let listed = |items: &[String]| (!items.is_empty()).then(|| items.join(", "));
     let details = [
         ("Command", service.command.and_then(|words| shlex::try_join(words.iter().map(String::as_str)).ok())),
         ("Image", service.image),
@@ -133,6 +135,8 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ),
         ("Stop command", service.status.stop_command_failure.clone()),
         ("System files", foreign),
+        ("Not found", listed(missed_paths)),
+        ("No effect", listed(ineffective_settings)),
     ];
     // The command and the image are as a node tells them.
     let line =

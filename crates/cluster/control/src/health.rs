@@ -327,6 +327,10 @@ impl<'a> Health<'a> {
         self.primarys_report().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
+    pub fn unmet(&self) -> model::Unmet {
+        self.primarys_report().map(|(_, report)| report.unmet.clone()).unwrap_or_default()
+    }
+
     /// That of the slowest of the nodes that are copying their machines' system files for it.
     pub fn system_files_percent(&self) -> Option<u8> {
         self.reports.iter().filter_map(|(_, report)| report.replica.system_files_percent).min()

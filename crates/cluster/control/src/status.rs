@@ -68,6 +68,8 @@ pub struct ServiceStatus {
     pub left: Option<model::Flight>,
     /// The system calls that the program has tried, and that failed because the sandbox lacks them.
     pub unsupported_calls: Vec<String>,
+    #[serde(default)]
+    pub unmet: model::Unmet,
     /// The last few system files that the program took from other machines than its first, where they may differ.
     #[serde(default)]
     pub foreign_files: Vec<String>,
@@ -293,6 +295,7 @@ impl ServiceStatus {
             left: health.flight(),
             differences: health.differences(),
             unsupported_calls: health.unsupported_calls().to_vec(),
+            unmet: health.unmet(),
             foreign_files: health.foreign_files().to_vec(),
         }
     }

@@ -58,6 +58,8 @@ pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
     (Rule::Allow, &[execve, execveat, exit, exit_group, wait4, waitid, kill, tgkill, pidfd_open, pidfd_getfd,
         pidfd_send_signal, rt_sigaction, rt_sigprocmask, sigaltstack, set_robust_list, rseq, getpid,
         geteuid, uname, prlimit64, sched_getaffinity, sched_setaffinity, setpriority]),
+    // Without a capability, it only reads.
+    (Rule::Allow, &[adjtimex]),
     // It also takes code and 16-bit stacks, which a filter can't tell from the plain data that a sandbox needs.
     (Rule::OnRequest, &[modify_ldt]),
     // A sandbox confines itself further.

@@ -93,6 +93,16 @@ impl Bounded for std::net::SocketAddr {
     fn bound(&mut self, _: &mut Cuts) {}
 }
 
+impl Bounded for crate::Unmet {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self { missed_paths, ineffective_settings } = self;
+        for list in [missed_paths, ineffective_settings] {
+            cuts.list(list, Self::MOST);
+            list.iter_mut().for_each(|text| cuts.text(text, MOST_LETTERS_OF_A_CALL));
+        }
+    }
+}
+
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
         let Self {
@@ -105,6 +115,7 @@ impl Bounded for Report {
             throttled,
             members,
             unsupported_calls,
+            unmet,
             foreign_files,
             system_files_percent,
             program,
@@ -143,6 +154,7 @@ impl Bounded for Report {
         members.iter_mut().flat_map(|it| &mut it.copied_percent).for_each(|it| cuts.at_most(it, 100));
         cuts.list(unsupported_calls, MOST_CALLS);
         unsupported_calls.iter_mut().for_each(|call| cuts.text(call, MOST_LETTERS_OF_A_CALL));
+        unmet.bound(cuts);
         system_files_percent.iter_mut().for_each(|it| cuts.at_most(it, 100));
         cuts.list(foreign_files, MOST_FILES);
         foreign_files.iter_mut().for_each(|path| cuts.text(path, MOST_LETTERS_OF_A_CALL));

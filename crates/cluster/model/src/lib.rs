@@ -17,6 +17,7 @@ mod report;
 mod signature;
 mod spec;
 mod standing;
+pub mod sysctl;
 mod timings;
 mod trust;
 mod waits;
@@ -24,14 +25,14 @@ mod waits;
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
 pub use health::{Check, Condition, HealthOptions, Schedule};
-pub use identity::{MacAddress, MachineIdentity, Sysctl};
+pub use identity::{MacAddress, MachineIdentity};
 pub use labels::Labels;
 pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
 pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{
     Counters, CpuTime, Details, Exit, FailedStop, FirstFiles, Flight, Lack, Logs, MemberReport, ProgramState,
-    ReplicaRole, Report, Stopped, Surviving, Usage, kept_folder,
+    ReplicaRole, Report, Stopped, Surviving, Unmet, Usage, kept_folder,
 };
 pub use signature::Signature;
 pub use spec::{
@@ -39,6 +40,7 @@ pub use spec::{
     RestartPolicy, SecretFile, SecretVersion, ServiceSpec, Stdin, User,
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};
+pub use sysctl::{Setting, Sysctl};
 pub use timings::Timings;
 pub use trust::Trust;
 pub use waits::{Awaited, Breakdown, ByCause, ByStage, Cause, Recent, Stage, Waiting, Waits};

@@ -81,6 +81,8 @@ pub struct Report {
     pub presses_machine: bool,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
+    #[serde(default)]
+    pub unmet: Unmet,
     /// How far its node has come with copying the machine's system files, while the replica waits for that.
     #[serde(default)]
     pub system_files_percent: Option<u8>,
@@ -109,6 +111,20 @@ pub struct Report {
     /// [`Counters::differences`], as of the last second.
     #[serde(default)]
     pub differences: u64,
+}
+
+/// What a program has wanted of its machine in vain. Most programs do well without, so this is only a hint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmet {
+    /// The first few that it has looked for under `/proc` and `/sys`.
+    pub missed_paths: Vec<String>,
+    /// Each `KEY=VALUE` that has been set, and that the kernel doesn't act on, or only up to a limit.
+    pub ineffective_settings: Vec<String>,
+}
+
+impl Unmet {
+    /// Of each list.
+    pub const MOST: usize = 32;
 }
 
 /// Why a primary has left a machine that was alive.

@@ -74,6 +74,7 @@ impl ServiceSpec {
             ("--staged", self.program.is_staged),
             ("--secret", !self.program.secrets.is_empty()),
             ("--reload", self.reload.is_some() || self.program.files_at_start.is_some()),
+            ("--sysctl beyond those of release 0.3", self.program.identity.has_new_setting()),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }

@@ -20,6 +20,13 @@ pub trait Host: Objects + Processor {
     fn boot_time(&self) -> Duration;
     fn fill_random(&mut self, bytes: &mut [u8]);
     fn machine(&self) -> &Machine;
+    fn synchronization(&mut self) -> Synchronization {
+        Synchronization::default()
+    }
+    /// That in which the records are stored. It never goes back.
+    fn state_version(&self) -> state::StateVersion {
+        state::Format::newest().version
+    }
 
     fn base(&mut self) -> &mut dyn crate::fs::Base;
     /// Reads from a base file that has been pinned. Bytes past its end read as zero.
@@ -136,11 +143,33 @@ pub struct Machine {
     pub disk_limit: u64,
     /// For `AT_HWCAP` and `AT_HWCAP2`.
     pub capabilities: [u64; 2],
+    /// Those beyond what every x86-64 processor has, by name and with spaces between.
+    pub cpu_features: String,
     pub float_state_size: usize,
     /// Where the vDSO is in every address space, above [`abi::USER_TOP`]; null if there is none.
     pub vdso: GuestAddr,
     /// What each 32-bit program gets at [`abi::i386::TOP`]. Without it, such programs are refused.
     pub vdso_of_i386: Option<Vec<u8>>,
+}
+
+/// How well the wall clock keeps true time, in the terms of adjtimex(2).
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Synchronization {
+    /// One of `TIME_*`, and the `STA_*` bits.
+    pub state: u32,
+    pub status: u32,
+    pub greatest_error: Duration,
+    pub likely_error: Duration,
+}
+
+/// That of a clock which nothing sets.
+impl Default for Synchronization {
+    fn default() -> Self {
+        const TIME_ERROR: u32 = 5;
+        const STA_UNSYNC: u32 = 0x40;
+        const UNKNOWN: Duration = Duration::from_secs(16);
+        Self { state: TIME_ERROR, status: STA_UNSYNC, greatest_error: UNKNOWN, likely_error: UNKNOWN }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

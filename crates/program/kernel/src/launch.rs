@@ -77,10 +77,12 @@ impl Kernel {
             && self.tasks.system.hostname != launch.hostname.as_bytes();
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
         crate::net::interfaces::set_hardware_address(self, launch.mac_address);
-        self.reset_sysctls();
+        self.reset_sysctls(crate::compat::is_upgraded(host));
         for (name, value) in &launch.sysctls {
             // The command has checked them. One that is refused all the same shows in `status`.
-            let _ = self.set_sysctl(name, value);
+            if let Ok(setting) = self.check_sysctl(name, value) {
+                self.set_sysctl(name, setting);
+            }
         }
         launch.stdin.inspect(|&stdin| self.choose_input(stdin));
         self.forget_sessions_pids();

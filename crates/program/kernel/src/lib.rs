@@ -38,14 +38,15 @@ mod takeover;
 mod task;
 mod terminal;
 mod turn;
+mod unmet;
 mod wait;
 
-pub use model::Awaited;
+pub use model::{Awaited, Unmet};
 use state::{LoadError, Moment, RecordSource, Saved, Single};
 pub use tcp::Mark;
 
 pub use crate::dump::{Core, CorePiece, CoreSource, LAST_CORE};
-pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
+pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream, Synchronization};
 pub use crate::launch::{Launch, LaunchError};
 pub use crate::memory::{Backing, Mapping, SpaceId};
 pub use crate::run::{Next, Sleep, Trap};
@@ -61,6 +62,7 @@ state::saved! {
         last_id: Single<u64, 1>,
         /// Those that have been set.
         sysctls: state::Table<u8, u64, 90>,
+        unmet: unmet::Wishes,
         tasks: task::Tasks,
         signals: signal::Signals,
         crashes: dump::crash::Crashes,
@@ -96,6 +98,7 @@ impl Kernel {
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();
         kernel.net.rebuild_index(&kernel.files);
+        kernel.apply_local_ports();
         kernel.rebuild_signal_driven();
         kernel.wake_misnamed_futexes();
         kernel.rebuild_heirs();

@@ -3,6 +3,7 @@
 use abi::{Errno, GuestAddr, PAGE_SIZE, Signal};
 use linux_raw_sys::general::{F_GETPIPE_SZ, F_SETPIPE_SZ, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
+use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use state::{Map, Queues};
 
@@ -16,7 +17,6 @@ use crate::wait::{Channel, Wait};
 const ATOMIC_WRITE: usize = 4096;
 const DEFAULT_CAPACITY: usize = 64 << 10;
 /// Like `fs.pipe-max-size`.
-const LARGEST_CAPACITY: u64 = 1 << 20;
 /// A pipe has no position. This one marks a FIFO's reader that came after the last writer had gone.
 pub(crate) const CAME_AFTER_HANG_UP: u64 = 1;
 
@@ -202,7 +202,7 @@ impl Pipe {
     fn resize(self, kernel: &mut Kernel, wanted: u64) -> Outcome {
         require(wanted <= 1 << 31, Errno::EINVAL)?;
         let capacity = wanted.max(PAGE_SIZE).next_power_of_two();
-        require(capacity <= LARGEST_CAPACITY, Errno::EPERM)?;
+        require(capacity <= kernel.sysctl(Sysctl::LargestPipe).next_power_of_two(), Errno::EPERM)?;
         require(capacity as usize >= kernel.pipes.bytes.get(self.0).len(), Errno::EBUSY)?;
         kernel.pipes.shared[self.0].capacity = capacity as usize;
         kernel.notify(self.changes(), Ready::WRITE);

@@ -1,10 +1,12 @@
 //! The kernel's settings, which an operator gives at the start and root may change in `/proc/sys`.
 
 use abi::Errno;
-use model::Sysctl;
+use model::{Setting, Sysctl};
 
 use crate::Kernel;
 use crate::call::Call;
+
+const USUAL_MOST_MAPPINGS: u64 = 1 << 20;
 
 impl Kernel {
     pub(crate) fn sysctl(&self, sysctl: Sysctl) -> u64 {
@@ -16,42 +18,65 @@ impl Kernel {
         self.sysctls.insert(Sysctl::LocalSegments as u8, 0);
     }
 
-    pub(crate) fn reset_sysctls(&mut self) {
+    /// For a program that is about to start.
+    pub(crate) fn reset_sysctls(&mut self, is_upgraded: bool) {
         let has_setting = self.sysctls.contains_key(&(Sysctl::LocalSegments as u8));
         self.sysctls.remove_range(..);
+        self.unmet.forget();
         self.sysctls.insert(Sysctl::Overcommit as u8, 0);
+        if is_upgraded {
+            self.sysctls.insert(Sysctl::MostMappings as u8, USUAL_MOST_MAPPINGS);
+        }
         if has_setting {
             self.refuse_local_segments();
         }
+        self.apply_local_ports();
+    }
+
+    pub(crate) fn apply_local_ports(&mut self) {
+        let [first, last] = [Sysctl::FirstLocalPort, Sysctl::LastLocalPort].map(|it| self.sysctl(it) as u16);
+        self.net.stack.set_local_ports(first..=last.max(first));
     }
 
     pub(crate) fn show_sysctl(&self, name: &str) -> String {
-        Vec::from_iter(Sysctl::named(name).map(|sysctl| self.sysctl(sysctl).to_string())).join("\t") + "\n"
+        let numbers = || Vec::from_iter(Sysctl::named(name).map(|it| self.sysctl(it).to_string())).join("\t");
+        let text = self.unmet.setting(name).map(str::to_owned).or_else(|| model::sysctl::inert_value(name));
+        text.unwrap_or_else(numbers) + "\n"
     }
 
-    pub(crate) fn set_sysctl(&mut self, name: &str, value: &str) -> Result<(), Errno> {
-        let Ok(numbers) = Sysctl::parse(name, value) else {
+    /// A value that is refused shows in `status`.
+    pub(crate) fn check_sysctl(&mut self, name: &str, value: &str) -> Result<Setting, Errno> {
+        Setting::parse(name, value).map_err(|_| {
             self.tasks.note_unsupported(format!("sysctl {name}={}", value.trim().escape_debug()));
-            return Err(Errno::EINVAL);
-        };
+            Errno::EINVAL
+        })
+    }
+
+    pub(crate) fn set_sysctl(&mut self, name: &str, Setting { text, numbers, is_honoured, .. }: Setting) {
         for (sysctl, number) in numbers {
             self.sysctls.insert(sysctl as u8, number);
         }
-        Ok(())
+        self.unmet.note_setting(name, (!is_honoured).then_some(text));
+        self.apply_local_ports();
     }
 }
 
 impl Call<'_> {
-    /// Root can't turn on a call that this host would not make: the program could then not go on here.
     pub(crate) fn write_sysctl(&mut self, name: &str, value: &str) -> Result<(), Errno> {
-        let turns_on = Sysctl::parse(name, value).is_ok_and(|it| it.contains(&(Sysctl::LocalSegments, 1)))
+        let setting = self.kernel.check_sysctl(name, value)?;
+        if setting.is_new {
+            self.require_upgrade(&format!("sysctl {name}"), Errno::EPERM)?;
+        }
+        // Root can't turn on a call that this host would not make: the program could then not go on here.
+        let turns_on = setting.numbers.contains(&(Sysctl::LocalSegments, 1))
             && self.kernel.sysctl(Sysctl::LocalSegments) == 0;
         if turns_on && !self.host.has_local_tables() {
             let cause = "sysctl kernel.modify_ldt=1 on a node that lacks that call, or --allow-modify-ldt";
             self.kernel.tasks.note_unsupported(cause.into());
             return Err(Errno::EPERM);
         }
-        self.kernel.set_sysctl(name, value)
+        self.kernel.set_sysctl(name, setting);
+        Ok(())
     }
 }
 
@@ -65,7 +90,7 @@ mod tests {
         new.refuse_local_segments();
         for (mut kernel, expected) in [(old, 1), (new, 0)] {
             assert_eq!(kernel.sysctl(Sysctl::LocalSegments), expected);
-            kernel.reset_sysctls();
+            kernel.reset_sysctls(true);
             assert_eq!(kernel.sysctl(Sysctl::LocalSegments), expected);
         }
     }

@@ -49,7 +49,7 @@ mod witness;
 
 pub use carriers::{Carrier, CarrierId};
 pub use channel::{Core, MAX_MAIL, Status};
-pub use clock::{host_clock, host_wall_clock};
+pub use clock::{clock_discipline, host_clock, host_wall_clock};
 pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Deadline, GLANCE, MAX_GLANCES, Woken};

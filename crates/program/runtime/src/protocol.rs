@@ -101,6 +101,8 @@ pub enum Message<'a> {
     Random(usize),
     /// Answered with a `[u32; 4]`.
     Cpuid(u32, u32),
+    /// Answered with a [`kernel::Synchronization`].
+    Synchronization,
     /// Answered with the text.
     DescribeError(i32),
     /// These five are answered as in `kernel::fs::Base`, with an `Option` for a `Result`.
@@ -142,6 +144,7 @@ pub enum Message<'a> {
 
     // For people.
     Unsupported(Vec<String>),
+    Unmet(kernel::Unmet),
     Quarantined(Option<i32>),
     Finding(operations::health::Finding),
     /// Of a timed request, and when that was.

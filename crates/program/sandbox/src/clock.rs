@@ -66,6 +66,16 @@ impl Clock {
         self.boot_time + (self.now() - Moment(0))
     }
 
+    /// The host's, with errors that include how far this clock is from that host's.
+    pub fn synchronization(self) -> kernel::Synchronization {
+        let Some((state, host)) = platform::clock_discipline() else { return Default::default() };
+        let apart = self.time_of_day().abs_diff(wall_clock());
+        let error = |micros: i64| Duration::from_micros(micros.unsigned_abs()) + apart;
+        let (status, greatest_error, likely_error) =
+            (host.status as u32, error(host.maxerror), error(host.esterror));
+        kernel::Synchronization { state, status, greatest_error, likely_error }
+    }
+
     /// The clock reads this no earlier than the instant.
     pub fn moment_of(self, instant: Instant) -> Moment {
         self.anchor.1 + instant.saturating_duration_since(self.anchor.0)

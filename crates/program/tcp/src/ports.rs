@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use rustc_hash::FxBuildHasher;
 use state::Moment;
@@ -14,7 +14,7 @@ use crate::{Error, Link, Protocol, Result, SocketId, Stack};
 
 /// The IPv6 address of the link to the outside. Nothing that is sent from it leaves this stack, so all may have the same.
 pub const LINK_LOCAL: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0xff, 0xfe00, 1);
-const EPHEMERAL: Range<u16> = 32768..61000;
+pub(crate) const USUAL_LOCAL_PORTS: RangeInclusive<u16> = 32768..=60999;
 
 /// Whether two sockets can't have the same port (socket(7), on `SO_REUSEADDR` and `SO_REUSEPORT`).
 fn conflict(new: &Socket, old: &Socket) -> bool {
@@ -80,9 +80,15 @@ impl Stack {
         self.holders(self.saved.sockets[id].protocol, port).next().is_none()
     }
 
+    /// Those from which a socket is given one. The range is not saved, and must not be empty.
+    pub fn set_local_ports(&mut self, ports: RangeInclusive<u16>) {
+        self.local_ports = ports;
+    }
+
     fn find_port(&self, id: SocketId, suits: impl Fn(u16) -> bool) -> Option<u16> {
-        let first = EPHEMERAL.start + (self.unguessable(id, Moment(0)) as usize % EPHEMERAL.len()) as u16;
-        (first..EPHEMERAL.end).chain(EPHEMERAL.start..first).find(|port| suits(*port))
+        let ports = &self.local_ports;
+        let first = ports.start() + (self.unguessable(id, Moment(0)) as usize % ports.len()) as u16;
+        (first..=*ports.end()).chain(*ports.start()..first).find(|port| suits(*port))
     }
 
     /// Gives a socket a port of its own, unless it has one. Returns the port.

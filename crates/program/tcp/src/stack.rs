@@ -72,6 +72,7 @@ pub struct Stack {
     pub(crate) routes: FxHashMap<Route, SocketId>,
     /// Sockets with a port of their own, which accepted connections don't have.
     pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
+    pub(crate) local_ports: std::ops::RangeInclusive<u16>,
     pub(crate) backlogs: FxHashMap<SocketId, Backlog>,
     pub(crate) orphans: usize,
     pub(crate) timers: Deadlines<SocketId>,
@@ -157,6 +158,7 @@ impl Stack {
             unsaved: FxHashMap::default(),
             routes: FxHashMap::default(),
             ports: BTreeSet::new(),
+            local_ports: crate::ports::USUAL_LOCAL_PORTS,
             backlogs: FxHashMap::default(),
             orphans: 0,
             timers: Deadlines::default(),

@@ -15,7 +15,7 @@ pub fn all() -> Vec<Trial> {
     ]
 }
 
-fn output_of(options: &[&str], interpreter: &str, script: &str) -> String {
+pub fn output_of(options: &[&str], interpreter: &str, script: &str) -> String {
     let command = ["--restore-every", "50ms", "--", interpreter, "-c", script];
     Running::start(sandbox(options).args(command)).finish().expect_success()
 }
@@ -66,7 +66,7 @@ fn a_bad_identity_is_refused_before_anything_starts() {
         ("--hostname=north yard", "at most 64 letters"),
         ("--mac-address=02:11:22:33:44", "six pairs"),
         ("--mac-address=01:00:5e:00:00:01", "multicast"),
-        ("--sysctl=vm.swappiness=1", "only these can be set: net.ipv4.tcp_keepalive_time"),
+        ("--sysctl=kernel.swappiness=1", "Did you mean vm.swappiness?"),
         ("--sysctl=kernel.sem=250", "takes 4 numbers"),
         ("--sysctl=kernel.msgmax=1G", "from 0 to 1048576, not 1G"),
     ] {

@@ -126,6 +126,7 @@ fn fit(reports: &mut Reports) {
             program,
             members,
             unsupported_calls,
+            unmet,
             foreign_files,
             ..
         } = &mut report.replica;
@@ -133,7 +134,7 @@ fn fit(reports: &mut Reports) {
         let texts = [holding, disk_error, obstacle, throttled].into_iter().flatten().chain(reason);
         texts.for_each(|text| *text = printable(text, FEW_LETTERS));
         members.truncate(FEW_MEMBERS);
-        (*unsupported_calls, *foreign_files) = Default::default();
+        (*unsupported_calls, *unmet, *foreign_files) = Default::default();
     }
 }
 

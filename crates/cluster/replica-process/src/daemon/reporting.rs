@@ -151,6 +151,7 @@ impl Daemon {
                 |it| it.committed().refused_files.clone(),
             ),
             unsupported_calls: sandbox.map_or_else(Vec::new, |it| it.unsupported_calls()),
+            unmet: sandbox.map(|it| it.unmet().clone()).unwrap_or_default(),
             system_files_percent: None,
             foreign_files: primary.map_or_else(Vec::new, |it| it.foreign_files()),
             stopped_process: sandbox.and_then(|it| it.quarantined()),

@@ -12,8 +12,6 @@ use crate::wait::{Channel, OnSignal, Wait};
 
 calls![io_setup, io_destroy, io_getevents, io_cancel, io_submit: "only reads, writes and syncs of regular files"];
 
-/// Like `fs.aio-max-nr`, for all contexts together.
-const MAX_REQUESTS: u32 = 65536;
 const SIGNALS_EVENT_FILE: u32 = 1;
 
 abi::user_struct! {
@@ -39,8 +37,8 @@ abi::on_i386! { Request; }
 /// A context is named by an address. libaio looks there for a ring, and makes the call when it finds zeros.
 fn io_setup(cx: &mut Call, capacity: u32, to: UserPtr<GuestAddr>) -> Outcome {
     require(cx.read(to)?.is_null() && capacity > 0, Errno::EINVAL)?;
-    let taken: u32 = cx.kernel.memory.aio.contexts.values().map(|context| context.capacity).sum();
-    require(capacity <= MAX_REQUESTS - taken, Errno::EAGAIN)?;
+    let wanted = cx.kernel.memory.aio.total_capacity() + u64::from(capacity);
+    require(wanted <= cx.kernel.sysctl(model::Sysctl::MostAsynchronousRequests), Errno::EAGAIN)?;
     let page = cx.place(Placement::Near(GuestAddr(0)), PAGE_SIZE)?;
     require(context(cx, page.start).is_err(), Errno::EAGAIN)?;
     cx.write(to, &page.start)?;

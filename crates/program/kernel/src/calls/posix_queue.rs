@@ -2,6 +2,7 @@
 
 use abi::{Errno, GuestAddr, Signal, TimeSpec, UserPtr};
 use linux_raw_sys::general::{RLIMIT_MSGQUEUE, SIGEV_NONE, SIGEV_SIGNAL, SIGEV_THREAD};
+use model::Sysctl;
 
 use super::calls;
 use super::timer::Event;
@@ -15,10 +16,6 @@ use crate::wait::{Channel, Wait};
 
 calls![mq_open, mq_unlink, mq_timedsend, mq_timedreceive, mq_notify, mq_getsetattr];
 
-/// Linux's defaults, which are also the most for an unprivileged user.
-const USUAL: Attributes =
-    Attributes { flags: 0, capacity: 10, longest_message: 8192, count: 0, reserved: [0; 4] };
-const MAX_QUEUES: usize = 256;
 /// What a message counts for beyond its text.
 const MESSAGE_OVERHEAD: u64 = 96;
 
@@ -63,7 +60,7 @@ fn mq_open(
             id
         }
         None if flags.contains(OpenFlags::CREATE) => {
-            let attributes = cx.read_unless_null(attributes)?.unwrap_or(USUAL);
+            let attributes = cx.read_unless_null(attributes)?.unwrap_or_else(|| usual_attributes(cx));
             create(cx, name, mode, attributes)?
         }
         None => return fail(Errno::ENOENT),
@@ -73,13 +70,27 @@ fn mq_open(
     Ok(cx.install(Body::PosixQueue(id), flags & kept | OpenFlags::CLOSE_ON_EXEC)?.into())
 }
 
+fn usual_attributes(cx: &Call) -> Attributes {
+    let lesser = |usual, most| cx.kernel.sysctl(usual).min(cx.kernel.sysctl(most));
+    Attributes {
+        capacity: lesser(Sysctl::UsualPosixCapacity, Sysctl::LargestPosixCapacity),
+        longest_message: lesser(Sysctl::UsualPosixMessage, Sysctl::LongestPosixMessage),
+        ..Attributes::default()
+    }
+}
+
 fn create(cx: &mut Call, name: Vec<u8>, mode: u32, wanted: Attributes) -> Result<QueueId, Errno> {
     let Attributes { capacity, longest_message, .. } = wanted;
     let is_privileged = cx.credentials().has(CapabilitySet::SYS_RESOURCE);
-    let (most, longest) =
-        if is_privileged { (1 << 16, 16 << 20) } else { (USUAL.capacity, USUAL.longest_message) };
+    let [most, longest] = match is_privileged {
+        true => [1 << 16, 16 << 20],
+        false => [Sysctl::LargestPosixCapacity, Sysctl::LongestPosixMessage].map(|it| cx.kernel.sysctl(it)),
+    };
     require((1..=most).contains(&capacity) && (1..=longest).contains(&longest_message), Errno::EINVAL)?;
-    require(cx.kernel.posix_queues.all.len() < MAX_QUEUES, Errno::ENOSPC)?;
+    require(
+        cx.kernel.posix_queues.all.len() < cx.kernel.sysctl(Sysctl::MostPosixQueues) as usize,
+        Errno::ENOSPC,
+    )?;
 
     let Identity { uid, gid, .. } = Identity::effective(cx);
     let permissions = mode & 0o777 & !cx.umask();
@@ -199,6 +210,9 @@ fn mq_getsetattr(cx: &mut Call, fd: Fd, new: UserPtr<Attributes>, old: UserPtr<A
         cx.kernel.change_file(file.id, |file| file.flags.set(OpenFlags::NONBLOCK, flags != 0));
     }
     let flags = (file.flags & OpenFlags::NONBLOCK).bits().into();
-    cx.write_unless_null(old, &Attributes { flags, capacity, longest_message, count, ..USUAL })?;
+    cx.write_unless_null(
+        old,
+        &Attributes { flags, capacity, longest_message, count, ..Attributes::default() },
+    )?;
     Ok(0)
 }

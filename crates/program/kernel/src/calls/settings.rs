@@ -3,6 +3,7 @@
 use abi::{Errno, GuestAddr, Signal, USER_TOP, UserPtr};
 use linux_raw_sys::general::{RLIM_NLIMITS, RLIMIT_CPU, RLIMIT_NOFILE, RLIMIT_STACK};
 use linux_raw_sys::prctl::*;
+use model::Sysctl;
 
 use super::calls;
 use crate::Pid;
@@ -38,7 +39,8 @@ fn prlimit64(cx: &mut Call, pid: Pid, resource: u32, new: UserPtr<Limit>, old: U
     if let Some(new) = new {
         require(new.soft <= new.hard, Errno::EINVAL)?;
         require(new.hard <= before.hard || is_privileged, Errno::EPERM)?;
-        require(resource != RLIMIT_NOFILE || new.hard <= Limit::MAX_FILES, Errno::EPERM)?;
+        let most_files = cx.kernel.sysctl(Sysctl::HighestDescriptorLimit);
+        require(resource != RLIMIT_NOFILE || new.hard <= most_files, Errno::EPERM)?;
         cx.kernel.tasks.processes[pid].limits.0[resource as usize] = new;
         match resource {
             RLIMIT_CPU => cx.kernel.enforce_cpu_limit(pid, cx.host.now()),

@@ -2,8 +2,8 @@
 
 use abi::{Converter, Dialect, Errno, GuestAddr, PAGE_SIZE, TimeSpec, UserData, UserPtr};
 use linux_raw_sys::general::{
-    AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, EXT4_SUPER_MAGIC,
-    PROC_SUPER_MAGIC, STATX__RESERVED, STATX_BASIC_STATS, TMPFS_MAGIC,
+    AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, STATX__RESERVED,
+    STATX_BASIC_STATS, SYSFS_MAGIC, TMPFS_MAGIC,
 };
 
 use super::calls;
@@ -105,7 +105,10 @@ impl UserData for Stat {
 }
 
 fn shown_stat(cx: &Call, node: Node) -> Stat {
-    let status = node.shown_stat(cx.kernel);
+    let status = match node {
+        Node::Proc(node) => node.full_stat(cx),
+        _ => node.shown_stat(cx.kernel),
+    };
     Stat { inode: shown_inode(cx.dialect, status.inode), ..status }
 }
 
@@ -230,11 +233,12 @@ fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) 
     const FLAGS_ARE_VALID: u64 = 0x20;
     const RELATIVE_ACCESS_TIMES: u64 = 0x1000;
     let magic = match node {
-        Node::Proc(_) => PROC_SUPER_MAGIC,
         _ if fs::is_among_terminals(cx, node) => DEVPTS_SUPER_MAGIC,
-        // Of the kinds that need syncing, no program mistrusts this one.
-        _ if node.is_on_disk(cx.kernel) => EXT4_SUPER_MAGIC,
-        _ => TMPFS_MAGIC,
+        _ => match node.mount(cx.kernel) {
+            Some(mount) if mount.is_there(cx) => mount.magic,
+            Some(_) => SYSFS_MAGIC,
+            None => TMPFS_MAGIC,
+        },
     };
     let mut status = FileSystemStat {
         magic: magic.into(),

@@ -7,6 +7,7 @@ use linux_raw_sys::general::{CLOCK_MONOTONIC, CLOCK_REALTIME, TIMER_ABSTIME};
 use state::Moment;
 
 use super::calls;
+use crate::Synchronization;
 use crate::call::{Call, Outcome, fail, require};
 use crate::clock::Clock;
 use crate::wait::{OnSignal, Wait};
@@ -15,7 +16,7 @@ calls![
     clock_gettime, clock_getres, gettimeofday, time, nanosleep, clock_nanosleep,
     clock_settime: "never permitted",
     settimeofday: "never permitted",
-    adjtimex: "only reads, and says that the clock is not synchronized",
+    adjtimex: "only reads: the state and errors of the present host's clock",
     clock_adjtime: "as adjtimex",
 ];
 
@@ -80,21 +81,25 @@ impl UserData for Adjustment {
 
 fn adjtimex(cx: &mut Call, at: UserPtr<Adjustment>) -> Outcome {
     const READ_PENDING_OFFSET: u32 = 0xa001;
-    const UNSYNCHRONIZED: u64 = 0x40;
-    const UNKNOWN_ERROR_MICROS: u64 = 16_000_000;
-    const TIME_ERROR: u64 = 5;
+    /// Our report has microseconds, whatever the host's has.
+    const STA_NANO: u32 = 0x2000;
+    /// Linux's time constant, precision, and greatest error of frequency.
+    const LOOP_PARAMETERS: [u64; 3] = [2, 1, 500 << 16];
     let modes = cx.read(at)?.modes;
     require(matches!(modes[0], 0 | READ_PENDING_OFFSET), Errno::EPERM)?;
+    let Synchronization { state, status, greatest_error, likely_error } = cx.host.synchronization();
     let report = Adjustment {
         modes,
-        greatest_and_likely_error: [UNKNOWN_ERROR_MICROS; 2],
-        status: UNSYNCHRONIZED,
+        greatest_and_likely_error: [greatest_error, likely_error]
+            .map(|it| it.as_micros().min(i32::MAX as u128) as u64),
+        status: (status & !STA_NANO).into(),
+        loop_parameters: LOOP_PARAMETERS,
         time: cx.wall_time().into(),
         tick_micros: 10_000,
         ..Adjustment::default()
     };
     cx.write(at, &report)?;
-    Ok(TIME_ERROR)
+    Ok(state.into())
 }
 
 fn clock_adjtime(cx: &mut Call, clock: i32, at: UserPtr<Adjustment>) -> Outcome {

@@ -11,7 +11,6 @@ use super::{BaseEntry, BaseKind};
 use crate::Backing;
 use crate::file::Stat;
 
-const TREE_DEVICE: u64 = 1;
 /// Libraries size their buffers by `st_blksize`, and a call costs more here than on Linux.
 const BEST_TRANSFER: u64 = 64 << 10;
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
@@ -240,7 +239,7 @@ impl Inode {
         // One link is how file systems tell `find` that they haven't counted the subdirectories.
         let uncounted = matches!(self.kind, Kind::Directory { origin: Some(_) });
         Stat {
-            device: TREE_DEVICE,
+            device: super::mounts::ROOT.device,
             inode: id.0,
             links: if uncounted { 1 } else { self.links.into() },
             mode: self.kind.file_type() | self.permissions,

@@ -3,6 +3,7 @@
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
+use model::Sysctl;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,9 +17,6 @@ use crate::file::{Body, Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
 use crate::task::Tid;
 use crate::wait::{Channel, Wait};
 
-const MAX_INSTANCES: usize = 128;
-const MAX_WATCHES: usize = 1 << 16;
-const MAX_QUEUED_EVENTS: usize = 16384;
 /// Beyond these, a queue overflows when memory is short.
 const ALWAYS_QUEUED_BYTES: usize = 1 << 10;
 
@@ -193,7 +191,10 @@ impl Watchers {
 
 impl Inotify {
     pub fn new(cx: &mut Call) -> Result<Inotify, Errno> {
-        require(cx.kernel.fs.inotify.instances.len() < MAX_INSTANCES, Errno::EMFILE)?;
+        require(
+            cx.kernel.fs.inotify.instances.len() < cx.kernel.sysctl(Sysctl::MostWatchers) as usize,
+            Errno::EMFILE,
+        )?;
         let instance = Inotify(cx.kernel.fresh_id());
         cx.kernel.fs.inotify.instances.insert(instance, 0);
         Ok(instance)
@@ -201,13 +202,14 @@ impl Inotify {
 
     pub fn add_watch(self, cx: &mut Call, inode: InodeId, mask: u32) -> Result<i32, Errno> {
         cx.require_memory(Errno::ENOMEM)?;
+        let most = cx.kernel.sysctl(Sysctl::MostWatches) as usize;
         let watchers = &mut cx.kernel.fs.inotify;
         if let Some(watch) = watchers.watches.get_mut(&(inode, self)) {
             require(mask & IN_MASK_CREATE == 0, Errno::EEXIST)?;
             watch.mask = if mask & IN_MASK_ADD != 0 { watch.mask | mask } else { mask };
             return Ok(watch.number);
         }
-        let number = watchers.instances[self].checked_add(1).filter(|_| watchers.watches.len() < MAX_WATCHES);
+        let number = watchers.instances[self].checked_add(1).filter(|_| watchers.watches.len() < most);
         let number = number.ok_or(Errno::ENOSPC)?;
         watchers.instances[self] = number;
         watchers.watches.insert((inode, self), Watch { number, mask });
@@ -229,7 +231,8 @@ impl Inotify {
         let queued = cx.kernel.fs.inotify.events.get(self).len();
         let count = cx.kernel.fs.inotify.count(self);
         let has_room = queued < ALWAYS_QUEUED_BYTES
-            || count < MAX_QUEUED_EVENTS && cx.require_memory(Errno::ENOMEM).is_ok();
+            || count < cx.kernel.sysctl(Sysctl::MostQueuedEvents) as usize
+                && cx.require_memory(Errno::ENOMEM).is_ok();
         let kernel = &mut *cx.kernel;
         let queue = kernel.fs.inotify.events.get_mut(self);
         let event = if has_room { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };

@@ -16,6 +16,7 @@ mod import;
 mod inode;
 mod inotify;
 mod locks;
+mod mounts;
 mod names;
 mod node;
 mod open;

@@ -11,7 +11,6 @@ use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Body, FileId, OpenFile, OpenFlags, Stat};
 
-const SHARED_MEMORY_DEVICE: u64 = 5;
 const MEMORY_FILE_DEVICE: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +82,7 @@ impl Node {
             Kind::Regular(file) if file.seals.is_some() && tree.shows_memory_devices() => {
                 Some(MEMORY_FILE_DEVICE)
             }
-            _ => tree.shared_memory_above(id).map(|_| SHARED_MEMORY_DEVICE),
+            _ => tree.shared_memory_above(id).map(|_| super::mounts::SHARED_MEMORY.device),
         }
     }
 

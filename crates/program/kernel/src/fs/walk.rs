@@ -177,7 +177,7 @@ impl<'c, 'a> Walk<'c, 'a> {
                 Some(mount) => Some(Node::Proc(mount)),
                 None => self.cx.kernel.fs.tree.child(self.cx.host.base(), id, name)?.map(Node::Inode),
             },
-            (_, Node::Proc(node)) => node.child(self.cx, name).map(Node::Proc),
+            (_, Node::Proc(node)) => node.look_up(self.cx, name).map(Node::Proc),
             (_, Node::Nameless(_)) => None,
         };
         if self.restrictions.contains(Restrictions::ONE_DEVICE) {

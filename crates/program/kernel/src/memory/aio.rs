@@ -38,6 +38,11 @@ state::saved! {
 }
 
 impl Contexts {
+    /// What counts against `fs.aio-max-nr`.
+    pub fn total_capacity(&self) -> u64 {
+        self.contexts.values().map(|context| u64::from(context.capacity)).sum()
+    }
+
     pub fn complete(&mut self, name: Name, serial: u64, completion: Completion) {
         self.contexts[name].completed += 1;
         self.completions.insert((self.contexts[name].id, serial), completion);

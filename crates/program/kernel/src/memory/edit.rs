@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP};
 use linux_raw_sys::general::RLIMIT_AS;
+use model::Sysctl;
 
 use super::{Area, Mark, Memory, Sharing, SpaceId, View};
 use crate::call::{Call, Outcome, require};
 use crate::fs;
 
-/// Like `vm.max_map_count`.
-const MAX_AREAS: u32 = 65530;
 /// Kept free below the stack, so that an overflow faults.
 const STACK_GUARD: u64 = 128 << 20;
 /// The addresses that `MAP_32BIT` gives.
@@ -127,7 +126,8 @@ impl Call<'_> {
     }
 
     pub fn check_area_count(&self) -> Result<(), Errno> {
-        require(self.kernel.memory.spaces[self.space].areas < MAX_AREAS, Errno::ENOMEM)?;
+        let areas = self.kernel.memory.spaces[self.space].areas;
+        require(u64::from(areas) < self.kernel.sysctl(Sysctl::MostMappings), Errno::ENOMEM)?;
         self.require_memory(Errno::ENOMEM)
     }
 

@@ -53,6 +53,7 @@ impl Inet {
             keep_idle_seconds: kernel.sysctl(Sysctl::KeepAliveTime) as u16,
             keep_interval_seconds: kernel.sysctl(Sysctl::KeepAliveInterval) as u16,
             keep_count: kernel.sysctl(Sysctl::KeepAliveProbes) as u8,
+            v6_only: family == Family::V6 && kernel.sysctl(Sysctl::OnlyIpv6) == 1,
             ..tcp::Options::default()
         };
         Ok(Inet { id: kernel.net.stack.open_with(socket.protocol, family, options), ..socket })
@@ -177,6 +178,12 @@ impl Transport for Inet {
 
     fn bind(&self, cx: &mut Call, name: &[u8]) -> Result<(), Errno> {
         let address = inet_address::local(self.family, name)?;
+        let is_privileged =
+            (1..cx.kernel.sysctl(Sysctl::FirstUnprivilegedPort)).contains(&address.port().into());
+        require(
+            !is_privileged || cx.credentials().has(crate::task::CapabilitySet::NET_BIND_SERVICE),
+            Errno::EACCES,
+        )?;
         if self.protocol == Protocol::Udp && address.port() != 0 {
             cx.kernel.operator.note_listener_change();
         }

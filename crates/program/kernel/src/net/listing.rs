@@ -21,7 +21,10 @@ fn endpoint(address: SocketAddr) -> String {
     format!("{words}:{:04X}", address.port())
 }
 
-pub(super) struct Listed {
+pub(crate) const HEADING_OF_SOCKETS: &str =
+    "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode";
+
+pub(crate) struct Listed {
     pub id: tcp::SocketId,
     pub info: tcp::Info,
     /// Its own address, and its peer's or none.
@@ -30,7 +33,7 @@ pub(super) struct Listed {
 }
 
 /// Those that have a port.
-pub(super) fn inet_sockets(
+pub(crate) fn inet_sockets(
     kernel: &Kernel,
     protocol: Protocol,
     family: Family,
@@ -63,9 +66,7 @@ pub(crate) fn sockets(kernel: &Kernel, protocol: Protocol, family: Family) -> St
             "{row:4}: {local} {peer} {state:02X} {queues} 00:00000000 00000000     0        0 {inode} 1 0\n"
         )
     });
-    let heading =
-        "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
-    [heading.to_owned()].into_iter().chain(rows).collect()
+    [format!("{HEADING_OF_SOCKETS}\n")].into_iter().chain(rows).collect()
 }
 
 /// Programs read this for the names. No traffic is counted, since that would change a record with each packet.

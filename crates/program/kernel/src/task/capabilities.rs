@@ -18,6 +18,7 @@ bitflags::bitflags! {
         const SETGID = 1 << CAP_SETGID;
         const SETUID = 1 << CAP_SETUID;
         const SETPCAP = 1 << CAP_SETPCAP;
+        const NET_BIND_SERVICE = 1 << CAP_NET_BIND_SERVICE;
         const NET_ADMIN = 1 << CAP_NET_ADMIN;
         const IPC_OWNER = 1 << CAP_IPC_OWNER;
         const SYS_CHROOT = 1 << CAP_SYS_CHROOT;

@@ -26,8 +26,8 @@ impl UserData for Limit {
 
 impl Limit {
     pub const NONE: u64 = u64::MAX;
-    /// Like `fs.nr_open`.
-    pub const MAX_FILES: u64 = 1 << 20;
+    /// However high the limit on descriptors is set, their tables end here.
+    const MAX_FILES: u64 = 1 << 20;
 }
 
 /// By `RLIMIT_*` number.
@@ -56,6 +56,7 @@ impl Default for Limits {
 impl Call<'_> {
     /// The caller's soft limit on an `RLIMIT_*` resource.
     pub fn limit(&self, resource: u32) -> u64 {
-        self.process().limits.0[resource as usize].soft
+        let soft = self.process().limits.0[resource as usize].soft;
+        if resource == RLIMIT_NOFILE { soft.min(Limit::MAX_FILES) } else { soft }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use abi::{Errno, GuestAddr, Registers, SigStack, Signal};
 use linux_raw_sys::general::*;
+use model::Sysctl;
 
 use super::{Credentials, Pid, Process, Thread, Tid};
 use crate::call::{Call, require};
@@ -11,13 +12,10 @@ use crate::file::MAX_DESCRIPTORS;
 use crate::task::CapabilitySet;
 use crate::{Host, Kernel, fs};
 
-/// Like `kernel.pid_max`.
-const PID_LIMIT: i32 = 1 << 22;
-/// Where ids start again after that.
+/// Where ids start again after `kernel.pid_max`.
 const FIRST_REUSED_PID: i32 = 300;
 /// Each process is a host process with page tables, which the memory limit has to cover too.
 const MEMORY_FOR_EACH_PROCESS: u64 = 256 << 10;
-const MAX_THREADS: usize = 32768;
 
 /// What `clone` was asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,10 +100,13 @@ impl Kernel {
         self.scheduler.make_ready(tid);
     }
 
+    /// It passes `kernel.pid_max` only if all below are taken, since an operator's command must still get one.
     fn fresh_tid(&mut self) -> Tid {
+        let (limit, mut has_wrapped) = (self.sysctl(Sysctl::PidLimit) as i32, false);
         loop {
             let last = &mut self.tasks.system.last_pid;
-            *last = if *last + 1 < PID_LIMIT { *last + 1 } else { FIRST_REUSED_PID };
+            let wraps = *last + 1 >= limit && !std::mem::replace(&mut has_wrapped, true);
+            *last = if wraps { FIRST_REUSED_PID } else { *last + 1 };
             let id = *last;
             let names_others = |process: &Process| process.group.0 == id || process.session.0 == id;
             let is_taken = self.tasks.threads.contains_key(&Tid(id))
@@ -170,7 +171,7 @@ impl Call<'_> {
 
     fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
         let tasks = &self.kernel.tasks;
-        require(tasks.threads.len() < MAX_THREADS, Errno::EAGAIN)?;
+        require((tasks.threads.len() as u64) < self.kernel.sysctl(Sysctl::MostThreads), Errno::EAGAIN)?;
         self.require_memory(Errno::ENOMEM)?;
         if !self.credentials().has(CapabilitySet::SYS_RESOURCE)
             && tasks.threads.len() as u64 >= self.limit(RLIMIT_NPROC)

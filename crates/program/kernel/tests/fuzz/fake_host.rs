@@ -35,6 +35,7 @@ impl FakeHost {
             memory_limit: MEMORY_LIMIT,
             disk_limit: MEMORY_LIMIT / 2,
             capabilities: [0; 2],
+            cpu_features: "pni avx".into(),
             float_state_size: 832,
             vdso,
             vdso_of_i386: Some(vec![0xcc]),

@@ -3,9 +3,9 @@
 use abi::{Errno, GuestAddr, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
-use super::system::{ITEMS, Item, sysctl_at};
+use super::catalog::{Entry, Item};
 use super::task::{FILES, Task, descriptor_info};
-use super::{Part, ProcNode};
+use super::{Part, Place, ProcNode};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
@@ -16,34 +16,67 @@ use crate::net::interfaces;
 /// Snapshots live in the host's memory. A file that loses its own is generated again.
 const MAX_SNAPSHOTS: usize = 16;
 const LONGEST_THREAD_NAME: usize = 15;
-const LONGEST_SETTING: usize = 256;
+const LONGEST_NAME: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ProcFile(pub(in crate::fs) ProcNode);
 
 impl ProcFile {
     fn generate(self, cx: &mut Call) -> Result<Vec<u8>, Errno> {
-        match self.0 {
-            ProcNode::System(item) => match ITEMS[item].1 {
-                Item::Text(text) => Ok(text.into()),
-                Item::Computed(compute) => Ok(compute(cx).into_bytes()),
-                Item::Setting => Ok(cx.kernel.show_sysctl(&sysctl_at(ITEMS[item].0)).into_bytes()),
-                Item::OfInterface(describe) => {
-                    let name = ITEMS[item].0.rsplit('/').nth(1).unwrap_or_default();
-                    Ok((describe(interfaces::named(cx.kernel, name.as_bytes())?) + "\n").into_bytes())
-                }
-                Item::Directory | Item::Link(_) => Err(Errno::EINVAL),
-            },
-            ProcNode::Task(task, Part::File(file)) => {
+        match self.0.place() {
+            Place::Catalog(entry, cpu) => describe(cx, entry, cpu),
+            Place::Task(task, Part::File(file)) => {
                 require(task.exists(cx.kernel), Errno::ESRCH)?;
                 Ok(FILES[file].2(cx, task))
             }
-            ProcNode::Task(task, Part::DescriptorInfo(fd)) => {
+            Place::Task(task, Part::DescriptorInfo(fd)) => {
                 descriptor_info(cx.kernel, task, fd).ok_or(Errno::ENOENT)
             }
             _ => Err(Errno::EINVAL),
         }
     }
+}
+
+fn describe(cx: &mut Call, entry: &Entry, cpu: u32) -> Result<Vec<u8>, Errno> {
+    let line = match entry.item {
+        Item::Text("") => return Ok(Vec::new()),
+        Item::Computed(compute) => return Ok(compute(cx).into_bytes()),
+        Item::Setting => return Ok(cx.kernel.show_sysctl(&entry.setting()).into_bytes()),
+        Item::Name(name) => return Ok([&name(&mut cx.kernel.tasks.system)[..], b"\n"].concat()),
+        Item::Text(text) => text.to_owned(),
+        Item::OfCpu(describe) => describe(cpu, cx.host.machine().cpus),
+        Item::OfInterface(describe) => describe(interfaces::named(
+            cx.kernel,
+            entry.path.rsplit('/').nth(1).unwrap_or_default().as_bytes(),
+        )?),
+        Item::Choice(words) => {
+            let chosen = cx.kernel.unmet.setting(&entry.path).or(words.last().copied());
+            let shown =
+                |word: &&str| if chosen == Some(word) { format!("[{word}]") } else { word.to_string() };
+            Vec::from_iter(words.iter().map(shown)).join(" ")
+        }
+        Item::Directory | Item::Link(_) | Item::ComputedLink(_) => return Err(Errno::EINVAL),
+    };
+    Ok((line + "\n").into_bytes())
+}
+
+fn change(cx: &mut Call, entry: &Entry, line: &[u8]) -> Result<(), Errno> {
+    let text = String::from_utf8_lossy(line);
+    match entry.item {
+        Item::Setting => cx.write_sysctl(&entry.setting(), &text)?,
+        Item::Name(name) => {
+            *name(&mut cx.kernel.tasks.system) = line[..line.len().min(LONGEST_NAME)].to_vec()
+        }
+        Item::Choice(words) if words.contains(&&*text) => {
+            let is_idle = words.last() != Some(&&*text);
+            if is_idle {
+                cx.require_upgrade("a setting in /sys", Errno::EPERM)?;
+            }
+            cx.kernel.unmet.note_setting(&entry.path, is_idle.then(|| text.into_owned()));
+        }
+        _ => return Err(Errno::EINVAL),
+    }
+    Ok(())
 }
 
 /// In decimal, or in hexadecimal after `0x`.
@@ -118,14 +151,14 @@ impl FileOps for ProcFile {
     }
 
     fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
-        if let ProcNode::System(item) = self.0 {
-            require(buffer.remaining() <= LONGEST_SETTING, Errno::EINVAL)?;
+        if let Place::Catalog(entry, _) = self.0.place() {
+            require(buffer.remaining() <= model::sysctl::LONGEST_VALUE, Errno::EINVAL)?;
             let mut text = vec![0; buffer.remaining()];
             buffer.take(&mut cx.guest(), &mut text)?;
-            let text = String::from_utf8_lossy(&text);
+            let line = text.split(|&byte| byte == 0 || byte == b'\n').next().unwrap_or_default();
             // A line's end may come in a write of its own.
-            if !text.trim().is_empty() {
-                cx.write_sysctl(&sysctl_at(ITEMS[item].0), text.trim_end_matches('\0'))?;
+            if !line.trim_ascii().is_empty() {
+                change(cx, entry, line)?;
             }
             return Ok(buffer.done());
         }
@@ -146,15 +179,22 @@ impl FileOps for ProcFile {
                 let adjustment = number_in(&text).filter(|number| (-1000..=1000).contains(number));
                 process.preferences.oom_score_adjustment = adjustment.ok_or(Errno::EINVAL)? as i16;
             }
+            "oom_adj" => {
+                let adjustment =
+                    number_in(&text).filter(|number| (-17..=15).contains(number)).ok_or(Errno::EINVAL)?;
+                process.preferences.oom_score_adjustment =
+                    if adjustment == 15 { 1000 } else { adjustment as i16 * 1000 / 17 };
+            }
             "coredump_filter" => {
                 process.preferences.core_dump_filter =
                     Some(number_in(&text).ok_or(Errno::EINVAL)? as u16 & 0x1ff);
             }
-            _ => {
+            "comm" => {
                 require(task.pid == cx.pid, Errno::EINVAL)?;
                 let tid = task.speaking_thread(cx.kernel).ok_or(Errno::ESRCH)?;
                 cx.kernel.tasks.threads[tid].name = text;
             }
+            _ => return fail(Errno::EPERM),
         }
         Ok(buffer.done())
     }

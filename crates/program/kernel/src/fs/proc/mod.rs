@@ -1,40 +1,43 @@
 //! `/proc` and `/sys`. They have no inodes: each node is worked out from the kernel's state when asked for.
 
+mod attributes;
+mod catalog;
+mod control_group;
 mod file;
+mod memory;
+mod network;
+mod processors;
 mod system;
 mod system_v;
 mod task;
 
-use std::hash::BuildHasher;
-
 use abi::Errno;
-use linux_raw_sys::general::{S_IFDIR, S_IFLNK, S_IFREG};
 use serde::{Deserialize, Serialize};
 
+use self::catalog::{Entry, Item};
 pub(crate) use self::file::ProcFile;
-use self::system::{ITEMS, Item};
 use self::task::{FILES, Task};
 use super::node::Link;
 use super::{InodeId, Node};
-use crate::Kernel;
 use crate::call::Call;
-use crate::file::{Descriptors, Fd, Stat};
+use crate::compat::v3_paths;
+use crate::file::{Descriptors, Fd};
 use crate::task::{CapabilitySet, Pid, Tid};
 
 /// The names in the root that lead here.
 pub(super) const MOUNTS: [&str; 2] = ["proc", "sys"];
-const CPU_DIRECTORY: &str = "/sys/devices/system/cpu";
-const PROC_DEVICE: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ProcNode {
-    /// One of [`ITEMS`].
+    /// An entry of the [`catalog`].
     System(usize),
-    /// The empty directory that stands for a CPU.
+    /// The directory of a CPU.
     Cpu(u32),
     Task(Task, Part),
     /// One of [`NAMESPACES`], which only links lead to.
     Namespace(usize),
+    /// Any other entry of the [`catalog`] that there is one of for each CPU.
+    OfCpu(usize, u32),
 }
 
 /// What is in the directory of a process or thread.
@@ -73,6 +76,13 @@ const NAMED_PARTS: [(&str, Part); 9] = [
     ("ns", Part::Namespaces),
 ];
 
+/// A [`ProcNode`], without the distinctions that only saved state makes.
+enum Place {
+    Catalog(&'static Entry, u32),
+    Task(Task, Part),
+    Namespace(usize),
+}
+
 impl Part {
     /// An entry of one of the two directories of descriptors.
     fn for_descriptor(self, fd: Fd) -> Part {
@@ -83,11 +93,27 @@ impl Part {
 impl ProcNode {
     pub(super) fn mounted_at(directory: InodeId, name: &[u8]) -> Option<ProcNode> {
         let mount = MOUNTS.iter().find(|mount| directory == InodeId::ROOT && mount.as_bytes() == name)?;
-        ProcNode::at(&format!("/{mount}"))
+        Some(ProcNode::System(catalog::id_of(&format!("/{mount}"))))
     }
 
-    fn at(path: &str) -> Option<ProcNode> {
-        ITEMS.iter().position(|(known, _)| *known == path).map(ProcNode::System)
+    fn of(entry: &Entry, cpu: u32) -> ProcNode {
+        match entry.path.contains('#') {
+            false => ProcNode::System(entry.id),
+            true if entry.path == processors::DIRECTORY_OF_A_CPU => ProcNode::Cpu(cpu),
+            true => ProcNode::OfCpu(entry.id, cpu),
+        }
+    }
+
+    fn place(self) -> Place {
+        match self {
+            ProcNode::System(id) => Place::Catalog(catalog::entry(id), 0),
+            ProcNode::Cpu(cpu) => {
+                Place::Catalog(catalog::entry(catalog::id_of(processors::DIRECTORY_OF_A_CPU)), cpu)
+            }
+            ProcNode::OfCpu(id, cpu) => Place::Catalog(catalog::entry(id), cpu),
+            ProcNode::Task(task, part) => Place::Task(task, part),
+            ProcNode::Namespace(kind) => Place::Namespace(kind),
+        }
     }
 
     pub(super) fn path(self) -> String {
@@ -99,16 +125,13 @@ impl ProcNode {
     }
 
     pub(super) fn name(self) -> String {
-        match self {
-            ProcNode::System(item) => split(ITEMS[item].0).1.to_owned(),
-            ProcNode::Cpu(cpu) => format!("cpu{cpu}"),
-            ProcNode::Task(task, Part::Directory) => task.number().to_string(),
-            ProcNode::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0.to_string(),
-            ProcNode::Task(_, Part::Namespace(kind)) | ProcNode::Namespace(kind) => {
-                NAMESPACES[kind].to_owned()
-            }
-            ProcNode::Task(_, Part::File(file)) => FILES[file].0.to_owned(),
-            ProcNode::Task(_, part) => {
+        match self.place() {
+            Place::Catalog(entry, cpu) => entry.name().replace('#', &cpu.to_string()),
+            Place::Task(task, Part::Directory) => task.number().to_string(),
+            Place::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0.to_string(),
+            Place::Task(_, Part::Namespace(kind)) | Place::Namespace(kind) => NAMESPACES[kind].to_owned(),
+            Place::Task(_, Part::File(file)) => FILES[file].0.to_owned(),
+            Place::Task(_, part) => {
                 NAMED_PARTS.iter().filter(|named| named.1 == part).map(|named| named.0).collect()
             }
         }
@@ -116,41 +139,66 @@ impl ProcNode {
 
     /// Its place among its siblings, which stays the same while others come and go.
     pub(super) fn rank(self) -> u64 {
-        (match self {
-            ProcNode::System(item) => item,
-            ProcNode::Cpu(cpu) => ITEMS.len() + cpu as usize,
-            ProcNode::Task(task, Part::Directory) => ITEMS.len() + task.number() as usize,
-            ProcNode::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0 as usize,
-            ProcNode::Task(_, Part::Namespace(kind)) | ProcNode::Namespace(kind) => kind,
-            ProcNode::Task(_, Part::File(file)) => NAMED_PARTS.len() + file,
-            ProcNode::Task(_, part) => NAMED_PARTS.iter().take_while(|named| named.1 != part).count(),
+        (match self.place() {
+            Place::Catalog(entry, cpu) => entry.rank(cpu),
+            Place::Task(task, Part::Directory) => v3_paths::PATHS.len() + task.number() as usize,
+            Place::Task(_, Part::Descriptor(fd) | Part::DescriptorInfo(fd)) => fd.0 as usize,
+            Place::Task(_, Part::Namespace(kind)) | Place::Namespace(kind) => kind,
+            Place::Task(_, Part::File(file)) => NAMED_PARTS.len() + file,
+            Place::Task(_, part) => NAMED_PARTS.iter().take_while(|named| named.1 != part).count(),
         }) as u64
     }
 
     pub(super) fn parent(self) -> Node {
-        let parent = match self {
-            ProcNode::System(item) => ProcNode::at(split(ITEMS[item].0).0),
-            ProcNode::Cpu(_) => ProcNode::at(CPU_DIRECTORY),
-            ProcNode::Task(Task { thread: None, .. }, Part::Directory) => ProcNode::at("/proc"),
-            ProcNode::Task(task, Part::Directory) => {
+        let parent = match self.place() {
+            Place::Catalog(entry, cpu) => entry.parent.map(|id| ProcNode::of(catalog::entry(id), cpu)),
+            Place::Task(Task { thread: None, .. }, Part::Directory) => {
+                Some(ProcNode::System(catalog::id_of("/proc")))
+            }
+            Place::Task(task, Part::Directory) => {
                 Some(ProcNode::Task(Task::process(task.pid), Part::Threads))
             }
-            ProcNode::Task(task, Part::Descriptor(_)) => Some(ProcNode::Task(task, Part::Descriptors)),
-            ProcNode::Task(task, Part::DescriptorInfo(_)) => {
-                Some(ProcNode::Task(task, Part::DescriptorInfos))
-            }
-            ProcNode::Task(task, Part::Namespace(_)) => Some(ProcNode::Task(task, Part::Namespaces)),
-            ProcNode::Task(task, _) => Some(ProcNode::Task(task, Part::Directory)),
-            ProcNode::Namespace(_) => None,
+            Place::Task(task, Part::Descriptor(_)) => Some(ProcNode::Task(task, Part::Descriptors)),
+            Place::Task(task, Part::DescriptorInfo(_)) => Some(ProcNode::Task(task, Part::DescriptorInfos)),
+            Place::Task(task, Part::Namespace(_)) => Some(ProcNode::Task(task, Part::Namespaces)),
+            Place::Task(task, _) => Some(ProcNode::Task(task, Part::Directory)),
+            Place::Namespace(_) => None,
         };
         parent.map_or(Node::Inode(InodeId::ROOT), Node::Proc)
     }
 
-    pub(super) fn child(self, cx: &Call, name: &[u8]) -> Option<ProcNode> {
-        let (tasks, name) = (&cx.kernel.tasks, str::from_utf8(name).ok()?);
+    /// A name that is not there is noted for `status`.
+    pub(super) fn look_up(self, cx: &mut Call, name: &[u8]) -> Option<ProcNode> {
+        let child = str::from_utf8(name).ok().and_then(|name| self.child(cx, name));
+        if child.is_none() && cx.kernel.unmet.has_room_for_path() && self.is_missed(cx, name) {
+            let directory = match self.place() {
+                Place::Catalog(entry, _) => entry.path.replace('#', "N"),
+                _ => "/proc/PID".to_owned(),
+            };
+            cx.kernel.unmet.note_missed_path(format!("{directory}/{}", name.escape_ascii()));
+        }
+        child
+    }
+
+    /// Not if the program only finds the end of something that is numbered, or an operator is looking around.
+    fn is_missed(self, cx: &Call, name: &[u8]) -> bool {
+        let stem = |name: &[u8]| {
+            name[..name.iter().rposition(|it| !it.is_ascii_digit()).map_or(0, |it| it + 1)].to_vec()
+        };
+        let is_of_series = |sibling: &Entry| stem(sibling.name().replace('#', "0").as_bytes()) == stem(name);
+        let is_lacking = match self.place() {
+            Place::Catalog(entry, _) => !entry.children().any(|it| stem(name) != name && is_of_series(it)),
+            Place::Task(task, part) => part == Part::Directory && task.exists(cx.kernel),
+            Place::Namespace(_) => false,
+        };
+        is_lacking && !stem(name).is_empty() && !cx.kernel.tasks.outsiders.contains_key(&cx.pid)
+    }
+
+    fn child(self, cx: &Call, name: &str) -> Option<ProcNode> {
+        let tasks = &cx.kernel.tasks;
         let number = name.parse::<i32>().ok().filter(|number| number.to_string() == name);
-        let (task, part) = match (self, number) {
-            (ProcNode::System(item), Some(number)) if ITEMS[item].0 == "/proc" => {
+        let (task, part) = match (self.place(), number) {
+            (Place::Catalog(entry, _), Some(number)) if entry.path == "/proc" => {
                 match tasks.threads.get(&Tid(number)) {
                     Some(thread) if thread.pid != Pid(number) => {
                         (Task::thread(thread.pid, Tid(number)), Part::Directory)
@@ -158,13 +206,14 @@ impl ProcNode {
                     _ => (Task::process(Pid(number)), Part::Directory),
                 }
             }
-            (ProcNode::System(item), _) if ITEMS[item].0 != CPU_DIRECTORY => {
-                return ProcNode::at(&format!("{}/{name}", ITEMS[item].0));
+            (Place::Catalog(entry, cpu), _) => {
+                let likely = entry.children().filter(|it| it.name() == name || it.name().ends_with('#'));
+                return nodes_for(cx, likely, cpu).into_iter().find(|child| child.name() == name);
             }
-            (ProcNode::Task(task, Part::Threads), Some(number)) => {
+            (Place::Task(task, Part::Threads), Some(number)) => {
                 (Task::thread(task.pid, Tid(number)), Part::Directory)
             }
-            (ProcNode::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)), Some(number)) => {
+            (Place::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)), Some(number)) => {
                 task.open_file(cx.kernel, Fd(number))?;
                 (task, list.for_descriptor(Fd(number)))
             }
@@ -177,32 +226,29 @@ impl ProcNode {
     pub(super) fn children(self, cx: &Call) -> Vec<ProcNode> {
         let kernel = &*cx.kernel;
         let directory_of = |task| ProcNode::Task(task, Part::Directory);
-        match self {
-            ProcNode::System(item) => {
-                let path = ITEMS[item].0;
-                let fixed =
-                    (0..ITEMS.len()).filter(|&item| split(ITEMS[item].0).0 == path).map(ProcNode::System);
-                match path {
-                    "/proc" => {
-                        let pids = [Pid::INIT].iter().chain(kernel.tasks.processes.keys());
-                        fixed.chain(pids.map(|&pid| directory_of(Task::process(pid)))).collect()
-                    }
-                    CPU_DIRECTORY => fixed.chain((0..cx.host.machine().cpus).map(ProcNode::Cpu)).collect(),
-                    _ => fixed.collect(),
+        match self.place() {
+            Place::Catalog(entry, cpu) => {
+                let mut children = nodes_for(cx, entry.children(), cpu);
+                if entry.path == "/proc" {
+                    let pids = [Pid::INIT].iter().chain(kernel.tasks.processes.keys());
+                    children.extend(pids.map(|&pid| directory_of(Task::process(pid))));
                 }
+                children.sort_by_cached_key(|child| child.rank());
+                children
             }
-            ProcNode::Task(task, Part::Directory) if task.exists(kernel) => {
+            Place::Task(task, Part::Directory) if task.exists(kernel) => {
                 let named = NAMED_PARTS.iter().map(|named| named.1);
                 let parts = named.filter(|&part| part != Part::Threads || task.thread.is_none());
-                parts.chain((0..FILES.len()).map(Part::File)).map(|part| ProcNode::Task(task, part)).collect()
+                let files = if cx.is_upgraded() { FILES.len() } else { v3_paths::FILES_OF_A_TASK };
+                parts.chain((0..files).map(Part::File)).map(|part| ProcNode::Task(task, part)).collect()
             }
-            ProcNode::Task(Task { pid, .. }, Part::Threads) => {
+            Place::Task(Task { pid, .. }, Part::Threads) => {
                 kernel.tasks.threads_of(pid).map(|tid| directory_of(Task::thread(pid, tid))).collect()
             }
-            ProcNode::Task(task, Part::Namespaces) => {
+            Place::Task(task, Part::Namespaces) => {
                 (0..NAMESPACES.len()).map(|kind| ProcNode::Task(task, Part::Namespace(kind))).collect()
             }
-            ProcNode::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)) => {
+            Place::Task(task, list @ (Part::Descriptors | Part::DescriptorInfos)) => {
                 let table = task.speaker(kernel).map(|thread| thread.files);
                 let descriptors = table
                     .into_iter()
@@ -216,12 +262,13 @@ impl ProcNode {
     pub(super) fn link(self, cx: &Call) -> Result<Option<Link>, Errno> {
         let kernel = &*cx.kernel;
         let text = |target: String| Ok(Some(Link::Text(target.into_bytes())));
-        let (task, part) = match self {
-            ProcNode::System(item) => {
-                return if let Item::Link(target) = ITEMS[item].1 { text(target(cx)) } else { Ok(None) };
+        let (task, part) = match self.place() {
+            Place::Catalog(Entry { item: Item::Link(target), .. }, cpu) => {
+                return text(target.replace('#', &cpu.to_string()));
             }
-            ProcNode::Cpu(_) | ProcNode::Namespace(_) => return Ok(None),
-            ProcNode::Task(task, part) => (task, part),
+            Place::Catalog(Entry { item: Item::ComputedLink(target), .. }, _) => return text(target(cx)),
+            Place::Catalog(..) | Place::Namespace(_) => return Ok(None),
+            Place::Task(task, part) => (task, part),
         };
         let context = || task.speaker(kernel).map(|thread| &kernel.fs.contexts[thread.fs]);
         let to_file = |file| Link::Jump(Node::of(kernel, &kernel.files.open[file]), Some(file));
@@ -238,48 +285,15 @@ impl ProcNode {
         require_same_user(cx, task)?;
         link.ok_or(Errno::ENOENT).map(Some)
     }
+}
 
-    pub(super) fn stat(self, kernel: &Kernel) -> Stat {
-        let mode = match self {
-            ProcNode::System(item) => match ITEMS[item].1 {
-                Item::Directory => S_IFDIR | 0o555,
-                Item::Link(_) => S_IFLNK | 0o777,
-                Item::Text(_) | Item::Computed(_) | Item::OfInterface(_) => S_IFREG | 0o444,
-                Item::Setting => S_IFREG | 0o644,
-            },
-            ProcNode::Cpu(_)
-            | ProcNode::Task(
-                _,
-                Part::Directory
-                | Part::Descriptors
-                | Part::Threads
-                | Part::DescriptorInfos
-                | Part::Namespaces,
-            ) => S_IFDIR | 0o555,
-            ProcNode::Task(_, Part::File(file)) => S_IFREG | FILES[file].1,
-            ProcNode::Task(_, Part::DescriptorInfo(_)) => S_IFREG | 0o400,
-            ProcNode::Task(_, Part::Memory) => S_IFREG | 0o600,
-            ProcNode::Namespace(_) => S_IFREG | 0o444,
-            ProcNode::Task(..) => S_IFLNK | 0o777,
-        };
-        let (owner, links) = match self {
-            // Programs count their threads by the links of this directory.
-            ProcNode::Task(task, Part::Threads) => {
-                (task.speaker(kernel), 2 + kernel.tasks.threads_of(task.pid).count())
-            }
-            ProcNode::Task(task, _) => (task.speaker(kernel), 1),
-            _ => (None, 1),
-        };
-        let (uid, gid) = owner
-            .map_or((0, 0), |thread| (thread.credentials.user.effective, thread.credentials.group.effective));
-        Stat { device: PROC_DEVICE, links: links as u64, uid, gid, ..Stat::anonymous(self.inode(), mode) }
-    }
-
-    fn inode(self) -> u64 {
-        // A namespace's number is in its link's text too, where a 32-bit program must find the same.
-        let unused_bits = if matches!(self, ProcNode::Namespace(_)) { 32 } else { 12 };
-        rustc_hash::FxBuildHasher.hash_one(self) >> unused_bits | 1
-    }
+/// What some entries of a directory stand for, if that is the directory of this CPU or of none.
+fn nodes_for(cx: &Call, entries: impl Iterator<Item = &'static Entry>, cpu: u32) -> Vec<ProcNode> {
+    let nodes_of = |entry: &'static Entry| {
+        let cpus = if entry.name().ends_with('#') { 0..cx.host.machine().cpus } else { cpu..cpu + 1 };
+        cpus.map(move |cpu| ProcNode::of(entry, cpu))
+    };
+    entries.filter(|entry| cx.is_upgraded() || !entry.is_new()).flat_map(nodes_of).collect()
 }
 
 /// Only root may look into the files and memory of another user's process.
@@ -291,8 +305,4 @@ fn require_same_user(cx: &Call, task: Task) -> Result<(), Errno> {
         task.pid == cx.pid || identity.has(CapabilitySet::SYS_PTRACE) || is_own,
         Errno::EACCES,
     )
-}
-
-fn split(path: &str) -> (&str, &str) {
-    path.rsplit_once('/').unwrap_or_default()
 }

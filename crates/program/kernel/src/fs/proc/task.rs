@@ -6,12 +6,16 @@ use abi::{GuestAddr, PAGE_SIZE, Protection, SigSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
-use super::system::{MOUNT_TABLE, cpu_list, ticks};
+use super::memory::{figures, in_kilobytes};
+use super::processors;
+use super::system::ticks;
 use crate::Kernel;
 use crate::call::Call;
 use crate::clock::Clock;
 use crate::file::{Fd, FileId, OpenFlags};
+use crate::fs::mounts;
 use crate::memory::{Area, Space};
+use crate::signal::ANY_THREAD;
 use crate::task::{Ids, Life, Limit, Pid, Process, Size, Thread, Tid, Traffic};
 
 /// A process, or one of its threads. It may have ended.
@@ -38,8 +42,8 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
     ("environ", 0o400, |cx, task| read_memory(cx, task, |space| space.environment.clone())),
     ("limits", 0o444, limits),
     ("maps", 0o444, |cx, task| maps(cx.kernel, task, |_| String::new())),
-    ("mountinfo", 0o444, |_, _| MOUNT_INFO.into()),
-    ("mounts", 0o444, |_, _| MOUNT_TABLE.into()),
+    ("mountinfo", 0o444, |cx, _| mounts::details(cx).into()),
+    ("mounts", 0o444, |cx, _| mounts::table(cx).into()),
     ("oom_score_adj", 0o644, |cx, task| {
         format!("{}\n", task.record(cx.kernel).preferences.oom_score_adjustment).into()
     }),
@@ -53,14 +57,32 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
     ("io", 0o400, io),
     ("oom_score", 0o444, |_, _| "0\n".into()),
     ("wchan", 0o444, |_, _| "0".into()),
+    ("children", 0o444, |cx, task| {
+        let children = cx.kernel.tasks.children_of(task.pid).filter(|_| task.number() == task.pid.0);
+        String::from_iter(children.map(|child| format!("{} ", child.0))).into()
+    }),
+    ("cpuset", 0o444, |_, _| "/\n".into()),
+    ("gid_map", 0o644, |_, _| SAME_IDS.into()),
+    ("numa_maps", 0o444, |cx, task| {
+        let areas = task
+            .speaker(cx.kernel)
+            .into_iter()
+            .flat_map(|it| cx.kernel.memory.areas_from(it.space, GuestAddr(0)));
+        String::from_iter(areas.map(|area| format!("{:08x} default\n", area.start.0))).into()
+    }),
+    ("oom_adj", 0o644, |cx, task| {
+        format!("{}\n", (task.record(cx.kernel).preferences.oom_score_adjustment * 17 / 1000).min(15)).into()
+    }),
+    ("schedstat", 0o444, |cx, task| format!("{} 0 0\n", task.run_time(cx).as_nanos()).into()),
+    ("setgroups", 0o644, |_, _| "allow\n".into()),
+    ("smaps_rollup", 0o444, all_areas),
+    ("uid_map", 0o644, |_, _| SAME_IDS.into()),
 ];
 
-const MOUNT_INFO: &str = "\
-1 1 0:1 / / rw,relatime - ext4 understudy rw
-2 1 0:4 / /proc rw,nosuid,nodev,noexec - proc proc rw
-3 1 0:4 / /sys ro,nosuid,nodev,noexec - sysfs sysfs ro
-4 1 0:5 / /dev/shm rw,nosuid,nodev - tmpfs shm rw
-";
+const SAME_IDS: &str = "         0          0 4294967295\n";
+/// What `smaps` says of an area, after its sizes.
+const USES_OF_PAGES: &str = "Rss Pss Shared_Clean Shared_Dirty Private_Clean Private_Dirty Referenced Anonymous LazyFree \
+    AnonHugePages ShmemPmdMapped FilePmdMapped Shared_Hugetlb Private_Hugetlb Swap SwapPss Locked";
 
 /// By `RLIMIT_*` number, with their units.
 const LIMITS: [(&str, &str); 16] = [
@@ -133,6 +155,10 @@ impl Task {
         kernel.tasks.visible_thread(self.speaking_thread(kernel).unwrap_or(Tid(self.number())))
     }
 
+    fn run_time(self, cx: &mut Call) -> std::time::Duration {
+        cx.read_clock(self.thread.map_or(Clock::Process(self.pid), Clock::Thread))
+    }
+
     fn name(self, kernel: &Kernel) -> &[u8] {
         self.persona(kernel).map_or(&[], |thread| &thread.name)
     }
@@ -176,10 +202,15 @@ pub(super) fn descriptor_info(kernel: &Kernel, task: Task, fd: Fd) -> Option<Vec
     let descriptor = kernel.files.descriptors.get(task.speaker(kernel)?.files, fd)?;
     let mut file = kernel.files.open[descriptor.file];
     file.flags.set(OpenFlags::CLOSE_ON_EXEC, descriptor.close_on_exec);
-    let inode = crate::fs::Node::of(kernel, &file).stat(kernel).inode;
+    let node = crate::fs::Node::of(kernel, &file);
+    let (inode, mount) = (node.stat(kernel).inode, node.mount(kernel).unwrap_or(&mounts::ROOT).id);
     Some(
-        format!("pos:\t{}\nflags:\t0{:o}\nmnt_id:\t1\nino:\t{inode}\n", file.position, file.flags.bits())
-            .into_bytes(),
+        format!(
+            "pos:\t{}\nflags:\t0{:o}\nmnt_id:\t{mount}\nino:\t{inode}\n",
+            file.position,
+            file.flags.bits()
+        )
+        .into_bytes(),
     )
 }
 
@@ -230,22 +261,23 @@ fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
 
 /// Only the size is known for each area.
 fn area_details(area: &Area) -> String {
-    let unknown = [
-        "Rss:",
-        "Pss:",
-        "Shared_Clean:",
-        "Shared_Dirty:",
-        "Private_Clean:",
-        "Private_Dirty:",
-        "AnonHugePages:",
-        "Swap:",
-    ];
-    let rows = [("Size:", area.len())].into_iter().chain(unknown.map(|name| (name, 0)));
-    rows.map(|(name, bytes)| format!("{name:<15} {:>8} kB\n", bytes >> 10)).collect()
+    let known = [("Size", area.len()), ("KernelPageSize", PAGE_SIZE), ("MMUPageSize", PAGE_SIZE)];
+    figures(&format!("Size KernelPageSize MMUPageSize {USES_OF_PAGES}"), &known, in_kilobytes)
+}
+
+fn all_areas(cx: &mut Call, task: Task) -> Vec<u8> {
+    let Some(&Thread { space, .. }) = task.speaker(cx.kernel) else { return Vec::new() };
+    let areas = || cx.kernel.memory.areas_from(space, GuestAddr(0));
+    let (start, end) =
+        (areas().next().map_or(0, |it| it.start.0), areas().next_back().map_or(0, |it| it.end.0));
+    let resident = cx.kernel.size_of(cx.host, task.pid).resident;
+    let known = ["Rss", "Pss", "Private_Dirty", "Referenced", "Anonymous"].map(|name| (name, resident));
+    let head = format!("{start:08x}-{end:08x} ---p 00000000 00:00 0");
+    format!("{head:<72} [rollup]\n{}", figures(USES_OF_PAGES, &known, in_kilobytes)).into_bytes()
 }
 
 fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
-    let run_time = cx.read_clock(task.thread.map_or(Clock::Process(task.pid), Clock::Thread));
+    let run_time = task.run_time(cx);
     let kernel = &*cx.kernel;
     let (process, nothing) = (task.record(kernel), Space::default());
     let Space { heap, stack, arguments, environment, .. } = task.space(kernel).unwrap_or(&nothing);
@@ -279,18 +311,19 @@ fn statm(cx: &mut Call, task: Task) -> Vec<u8> {
 
 fn status(cx: &mut Call, task: Task) -> Vec<u8> {
     const IGNORE: u64 = 1;
-    let cpus = cpu_list(cx);
+    let cpus = cx.host.machine().cpus;
     let kernel = &*cx.kernel;
     let process = task.record(kernel);
     let mut rows = vec![
         ("Name", task.name(kernel).escape_ascii().to_string()),
         ("State", task.state(kernel).to_owned()),
         ("Tgid", task.pid.0.to_string()),
+        ("Ngid", "0".to_owned()),
         ("Pid", task.number().to_string()),
         ("PPid", process.parent.0.to_string()),
         ("TracerPid", "0".to_owned()),
     ];
-    if let Some(Thread { credentials, fs, mask, files, space, .. }) = task.persona(kernel) {
+    if let Some(Thread { credentials, fs, mask, files, space, shunned_cpus, .. }) = task.persona(kernel) {
         let tid = task.speaking_thread(kernel).unwrap_or(Tid(task.number()));
         let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.file_system);
         let signals_with = |wanted: fn(u64) -> bool| {
@@ -309,23 +342,40 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             .map(Area::len)
             .sum();
         let stack = task.space(kernel).map_or(0, |space| space.stack.end - space.stack.start);
+        let may_use = |cpu| shunned_cpus.checked_shr(cpu).is_none_or(|bits| bits & 1 == 0);
+        let pending_for = |tid| format!("{:016x}", kernel.signals.pending.signals((task.pid, tid)).bits);
+        let most_signals = process.limits.0[linux_raw_sys::general::RLIMIT_SIGPENDING as usize].soft;
         rows.extend([
             ("Umask", format!("{:04o}", kernel.fs.contexts.get(fs).map_or(0, |context| context.umask))),
             ("Uid", ids(credentials.user)),
             ("Gid", ids(credentials.group)),
             ("Groups", credentials.groups.iter().map(|gid| format!("{gid} ")).collect()),
             ("FDSize", highest.map_or(0, |fd| fd.0 as u32 + 1).max(64).next_power_of_two().to_string()),
+            ("NStgid", task.pid.0.to_string()),
+            ("NSpid", task.number().to_string()),
+            ("NSpgid", process.group.0.to_string()),
+            ("NSsid", process.session.0.to_string()),
             ("VmPeak", kilobytes(peak.mapped)),
             ("VmSize", kilobytes(mapped)),
             ("VmLck", kilobytes(0)),
+            ("VmPin", kilobytes(0)),
             ("VmHWM", kilobytes(peak.resident)),
             ("VmRSS", kilobytes(resident)),
             ("RssAnon", kilobytes(resident)),
+            ("RssFile", kilobytes(0)),
+            ("RssShmem", kilobytes(0)),
             ("VmData", kilobytes(data.saturating_sub(stack))),
             ("VmStk", kilobytes(stack)),
+            ("VmExe", kilobytes(0)),
+            ("VmLib", kilobytes(0)),
+            ("VmPTE", kilobytes(0)),
             ("VmSwap", kilobytes(0)),
+            ("HugetlbPages", kilobytes(0)),
+            ("THP_enabled", "0".to_owned()),
             ("Threads", kernel.tasks.threads_of(task.pid).count().max(1).to_string()),
-            ("SigPnd", format!("{:016x}", kernel.pending_signals(tid).bits)),
+            ("SigQ", format!("{}/{most_signals}", kernel.signals.pending.len())),
+            ("SigPnd", pending_for(tid)),
+            ("ShdPnd", pending_for(ANY_THREAD)),
             ("SigBlk", format!("{:016x}", mask.bits)),
             ("SigIgn", signals_with(|handler| handler == IGNORE)),
             ("SigCgt", signals_with(|handler| handler > IGNORE)),
@@ -335,7 +385,10 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("CapBnd", format!("{:016x}", credentials.capabilities.bounding)),
             ("CapAmb", format!("{:016x}", credentials.capabilities.ambient)),
             ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
-            ("Cpus_allowed_list", cpus.trim_end().to_owned()),
+            ("Cpus_allowed", processors::mask(cpus, may_use)),
+            ("Cpus_allowed_list", processors::list(cpus, may_use)),
+            ("Mems_allowed", "00000000,00000001".to_owned()),
+            ("Mems_allowed_list", "0".to_owned()),
             ("voluntary_ctxt_switches", "0".to_owned()),
             ("nonvoluntary_ctxt_switches", "0".to_owned()),
         ]);
