@@ -31,6 +31,7 @@ mod pipe;
 mod posix_queue;
 mod quarantine;
 mod run;
+mod seccomp;
 mod signal;
 mod sysctl;
 mod system_v;
@@ -64,6 +65,7 @@ state::saved! {
         sysctls: state::Table<u8, u64, 90>,
         unmet: unmet::Wishes,
         tasks: task::Tasks,
+        seccomp: seccomp::Seccomp,
         signals: signal::Signals,
         crashes: dump::crash::Crashes,
         waits: wait::Waits,
@@ -94,6 +96,8 @@ impl Kernel {
     pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
         let mut kernel = Kernel::load(records)?;
         kernel.tasks.rebuild_index();
+        kernel.seccomp.rebuild_index();
+        kernel.memory.aio.polls.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();
@@ -115,6 +119,7 @@ impl Kernel {
             .into_iter()
             .chain(self.net.stack.next_deadline())
             .chain(self.sessions_deadline())
+            .chain(self.memory.aio.polls.has_due().then_some(Moment(0)))
             .min()
     }
 
@@ -124,6 +129,7 @@ impl Kernel {
         self.ring_alarms(host, now);
         self.advance_sessions(now);
         self.with_stack(|stack| stack.advance(now));
+        self.complete_due_polls(host);
     }
 
     /// A number that the service has never used, for any kind of id.

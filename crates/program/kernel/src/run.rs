@@ -11,6 +11,7 @@ use syscalls::x86_64::Sysno;
 
 use crate::alarm::Alarm;
 use crate::call::{Call, Stop};
+use crate::seccomp::Verdict;
 use crate::signal::Fate;
 use crate::task::Life;
 use crate::wait::{Channel, OnSignal, Wait};
@@ -228,6 +229,17 @@ impl Kernel {
             }
             // The instruction is run again.
             Trap::Fault { signal: Signal::SIGSEGV, .. } if cx.kernel.awaits_replacement(tid) => Next::Leave,
+            Trap::Call | Trap::Call32
+                if !cx.kernel.seccomp.is_unused()
+                    && let Some(verdict) =
+                        cx.screen(registers, registers.is_i386() || matches!(trap, Trap::Call32)) =>
+            {
+                match verdict {
+                    Verdict::Answer(result) => cx.finish(result),
+                    Verdict::Signalled => cx.return_to_program(),
+                    Verdict::Ended => Next::Leave,
+                }
+            }
             Trap::Call if registers.is_i386() => match calls::translate(&mut cx, registers) {
                 Ok(()) => cx.attempt(),
                 Err(errno) => cx.finish(Err(errno)),
@@ -331,6 +343,9 @@ impl Call<'_> {
 
     fn finish(&mut self, result: Result<u64, Errno>) -> Next {
         self.let_go();
+        if self.kernel.memory.aio.polls.has_due() {
+            self.kernel.complete_due_polls(self.host);
+        }
         self.registers_mut().set_result(result.unwrap_or_else(Errno::to_register));
         // The handler that interrupted a call runs under that call's mask.
         if result != Err(Errno::EINTR) {

@@ -288,6 +288,7 @@ impl Kernel {
             self.notify(Channel::Everything, Ready::READ);
         }
         self.signal_owners(channel, signalled);
+        self.memory.aio.polls.note(channel);
         for epoll in self.epolls.note(channel, events) {
             self.notify(epoll.changes(), Ready::READ);
         }

@@ -19,6 +19,7 @@ pub fn all() -> Vec<Trial> {
         a_process_can_have_more_mappings_than_the_host_gives_one,
         missed_paths_and_settings_without_effect_are_named,
         an_image_that_release_3_may_get_has_nothing_that_it_lacks,
+        new_calls_wait_for_the_upgrade_and_an_older_context_goes_on,
         the_clock_is_as_synchronized_as_the_hosts,
     ]
 }
@@ -208,6 +209,22 @@ print(*[os.path.exists(it) for it in files], 'cgroup2' in open('/proc/mounts').r
         before_and_after_upgrade(script),
         ["True False False False False False", "True True True True True True"]
     );
+}
+
+fn new_calls_wait_for_the_upgrade_and_an_older_context_goes_on() {
+    let script = "import ctypes, errno, os, struct
+libc, word, room = ctypes.CDLL(None, use_errno=True), ctypes.c_long, ctypes.create_string_buffer
+def call(*arguments): result = libc.syscall(*arguments); return errno.errorcode[ctypes.get_errno()] if result < 0 else result
+if 'old' not in globals():
+    old, file = word(), os.open('/tmp/file', os.O_RDWR | os.O_CREAT); call(206, 4, ctypes.byref(old))
+new = word(); call(206, 4, ctypes.byref(new))
+def submit(context, operation, argument):
+    request = room(struct.pack('QIIHHIQ', 0, 0, 0, operation, 0, file, argument), 64)
+    return call(209, context, 1, ctypes.byref(word(ctypes.addressof(request))))
+allow = room(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
+print(call(317, 1, 0, struct.pack('HP', 1, ctypes.addressof(allow))), call(303, -100, b'/', room(b'\\x80', 136), room(4), 0),
+    call(333, new, word(0), word(0), None, None, None), submit(new, 5, 1), submit(old, 2, 0), call(208, old, word(2), word(9), room(288), bytes(16)) if os.path.exists('/proc/cgroups') else '')";
+    assert_eq!(before_and_after_upgrade(script), ["ENOSYS ENOSYS ENOSYS EINVAL 1", "0 0 0 1 1 2"]);
 }
 
 fn the_clock_is_as_synchronized_as_the_hosts() {

@@ -7,6 +7,7 @@ mod copying;
 mod descriptor;
 mod event;
 mod futex;
+mod handle;
 mod i386;
 mod identity;
 mod inotify;
@@ -20,6 +21,7 @@ mod poll;
 mod posix_queue;
 mod process;
 mod scheduling;
+mod seccomp;
 mod segment;
 mod semaphore;
 mod settings;
@@ -46,6 +48,7 @@ pub(crate) use survey::is_survey;
 const FAMILIES: &[&[Entry]] = &[
     // Files and directories.
     opening::CALLS,
+    handle::CALLS,
     names::CALLS,
     status::CALLS,
     attributes::CALLS,
@@ -64,6 +67,7 @@ const FAMILIES: &[&[Entry]] = &[
     posix_queue::CALLS,
     process::CALLS,
     scheduling::CALLS,
+    seccomp::CALLS,
     segment::CALLS,
     semaphore::CALLS,
     settings::CALLS,

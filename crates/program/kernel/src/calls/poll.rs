@@ -32,10 +32,10 @@ abi::user_struct! {
         found: u16,
     }
 
-    /// The last argument of `pselect6`.
-    struct MaskArgument {
-        mask: GuestAddr,
-        size: u64,
+    /// The last argument of `pselect6` and `io_pgetevents`.
+    pub(super) struct MaskArgument {
+        pub mask: GuestAddr,
+        pub size: u64,
     }
 }
 

@@ -12,7 +12,7 @@ use crate::task::{CapabilitySet, Limit, Personality};
 
 calls![
     getrlimit, setrlimit, prlimit64,
-    prctl: "no seccomp, no changes to the memory map, and of the secure bits only KEEP_CAPS",
+    prctl: "no changes to the memory map, and of the secure bits only KEEP_CAPS",
     arch_prctl: "only the FS and GS bases",
     personality: "only Linux's own two; no MMAP_PAGE_ZERO or STICKY_TIMEOUTS; ADDR_COMPAT_LAYOUT has no effect",
 ];
@@ -82,8 +82,10 @@ fn prctl(cx: &mut Call, option: u32, argument: u64, second: u64) -> Outcome {
         PR_GET_NO_NEW_PRIVS => return Ok(cx.process().no_new_privileges.into()),
         PR_SET_TIMERSLACK => cx.thread_mut().timer_slack_nanos = (argument != 0).then_some(argument),
         PR_GET_TIMERSLACK => return Ok(cx.thread().timer_slack_nanos.unwrap_or(TIMER_SLACK_NANOS)),
+        PR_SET_SECCOMP => return super::seccomp::set_mode(cx, argument, GuestAddr(second)),
+        PR_GET_SECCOMP => return Ok(cx.kernel.seccomp.number_of_mode(cx.tid)),
         // There are no huge pages or tracers for these to change.
-        PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_PTRACER | PR_GET_SECCOMP => {}
+        PR_SET_THP_DISABLE | PR_GET_THP_DISABLE | PR_SET_PTRACER => {}
         _ => return super::capability::prctl(cx, option, argument, second),
     }
     Ok(0)

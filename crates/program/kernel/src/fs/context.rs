@@ -52,6 +52,10 @@ fn add(cx: &mut Call, context: Context) -> ContextId {
 }
 
 impl Call<'_> {
+    pub fn working_directory(&self) -> Node {
+        self.context().working
+    }
+
     pub(super) fn context(&self) -> &Context {
         &self.kernel.fs.contexts[self.thread().fs]
     }

@@ -12,6 +12,7 @@ mod device;
 mod directory;
 mod dnotify;
 mod export;
+mod handles;
 mod import;
 mod inode;
 mod inotify;
@@ -45,6 +46,7 @@ pub(crate) use self::device::{Device, DeviceFile};
 pub(crate) use self::directory::{DirectoryFile, Listed, list, long_position, short_position};
 pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
+pub(crate) use self::handles::Handle;
 pub(crate) use self::import::copy_in;
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report, report_attribute, report_transfer, report_use};
@@ -55,7 +57,7 @@ pub(crate) use self::locks::{
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};
 pub(crate) use self::open::{
-    PathFile, is_running, open, open_executable, open_memory_file, open_null, wait_for_base_file,
+    PathFile, is_running, open, open_executable, open_memory_file, open_node, open_null, wait_for_base_file,
 };
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;
@@ -82,6 +84,7 @@ state::saved! {
         /// What each open file of `/proc` held when it was last read from its start.
         snapshots: Weighed<FileId, Vec<u8>, 38>,
         claims: Table<crate::Tid, claims::Claim, 61>,
+        generations: handles::Generations,
         locks: locks::Locks,
         inotify: inotify::Watchers,
         /// What each open directory has asked of `F_NOTIFY`.

@@ -50,14 +50,8 @@ impl Node {
     }
 }
 
-pub(crate) fn open(
-    cx: &mut Call,
-    from: Fd,
-    path: &[u8],
-    flags: OpenFlags,
-    mode: u32,
-    restrictions: Restrictions,
-) -> Outcome<Fd> {
+/// Those of the flags that count.
+fn checked(cx: &Call, flags: OpenFlags) -> Result<OpenFlags, Errno> {
     let mut flags = flags & OpenFlags::all();
     if !cx.dialect.contains(abi::Dialect::SHORT_SIZES) {
         flags |= OpenFlags::LARGE_FILE;
@@ -68,6 +62,33 @@ pub(crate) fn open(
     require(!flags.contains(OpenFlags::CREATE | OpenFlags::DIRECTORY), Errno::EINVAL)?;
     let is_temporary = flags.contains(OpenFlags::TEMPORARY);
     require(!is_temporary || flags.contains(OpenFlags::DIRECTORY) && flags.writable(), Errno::EINVAL)?;
+    Ok(flags)
+}
+
+/// Opens what has been found by its handle.
+pub(crate) fn open_node(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
+    let flags = checked(cx, flags)?;
+    if cx.reserved_descriptor().is_none() {
+        cx.free_descriptor(Fd(0))?;
+    }
+    require(!flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUSIVE), Errno::EEXIST)?;
+    require(!flags.contains(OpenFlags::DIRECTORY) || node.is_directory(cx.kernel), Errno::ENOTDIR)?;
+    if flags.contains(OpenFlags::TEMPORARY) {
+        return Ok(open_temporary(cx, node, flags, 0)?);
+    }
+    open_existing(cx, node, Via::Home, flags)
+}
+
+pub(crate) fn open(
+    cx: &mut Call,
+    from: Fd,
+    path: &[u8],
+    flags: OpenFlags,
+    mode: u32,
+    restrictions: Restrictions,
+) -> Outcome<Fd> {
+    let flags = checked(cx, flags)?;
+    let is_temporary = flags.contains(OpenFlags::TEMPORARY);
     let would_write = flags.intersects(OpenFlags::CREATE | OpenFlags::TRUNCATE | OpenFlags::TEMPORARY);
     require(!(would_write && restrictions.contains(Restrictions::CACHED)), Errno::EAGAIN)?;
     if cx.reserved_descriptor().is_none() {

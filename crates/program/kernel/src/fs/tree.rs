@@ -93,6 +93,10 @@ impl Tree {
         self.totals.inodes
     }
 
+    pub(super) fn newest_inode(&self) -> InodeId {
+        InodeId(self.totals.last_inode)
+    }
+
     /// The memory that all rows would take, were they all loaded.
     pub fn full_footprint(&self) -> u64 {
         self.totals.footprint

@@ -74,7 +74,7 @@ impl Call<'_> {
         if self.kernel.memory.spaces[space].users > 0 {
             return;
         }
-        self.kernel.memory.aio.destroy(space, 0..=u64::MAX);
+        self.forget_contexts(space, 0..=u64::MAX);
         self.kernel.memory.gaps.forget(space);
         self.kernel.memory.marks.forget(space);
         self.kernel.tasks.segments.forget_space(space);

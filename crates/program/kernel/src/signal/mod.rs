@@ -36,6 +36,7 @@ const URGENT: SigSet = SigSet::of(&[
     Signal::SIGILL,
     Signal::SIGTRAP,
     Signal::SIGFPE,
+    Signal::SIGSYS,
 ]);
 
 /// A thread of a process, or [`ANY_THREAD`] of it.
@@ -310,7 +311,7 @@ impl Call<'_> {
     }
 
     /// Sends a signal that the thread can't run on without taking: if blocked or ignored, it is fatal.
-    fn force(&mut self, info: SigInfo) {
+    pub fn force(&mut self, info: SigInfo) {
         let signal = info.signal();
         if self.thread().mask.contains(signal) || self.kernel.signals.is_ignored(self.pid, signal) {
             self.kernel.signals.set_action(self.pid, signal, SigAction::default());

@@ -70,7 +70,11 @@ impl Call<'_> {
         self.let_go();
         let thread = self.kernel.remove_thread(self.tid);
         self.kernel.signals.pending.rename((self.pid, self.tid), self.pid.first_thread());
-        self.tid = self.pid.first_thread();
+        let former = std::mem::replace(&mut self.tid, self.pid.first_thread());
+        if former != self.tid {
+            self.kernel.seccomp.inherit(former, self.tid);
+            self.kernel.seccomp.set_mode(former, None);
+        }
         self.kernel.add_thread(self.tid, thread, registers);
     }
 
@@ -88,6 +92,7 @@ impl Call<'_> {
         }
         self.leave_space(self.space);
         self.kernel.signals.pending.forget((self.pid, self.tid));
+        self.kernel.seccomp.set_mode(self.tid, None);
         self.kernel.remove_thread(self.tid);
     }
 }

@@ -158,6 +158,7 @@ impl Call<'_> {
             registers.fs_base = how.thread_pointer;
         }
         self.kernel.add_thread(tid, thread, registers);
+        self.kernel.seccomp.inherit(self.tid, tid);
         how.segment.inspect(|&segment| self.kernel.set_thread_segment(tid, segment));
         let floats = self.host.float_state(self.tid);
         self.host.set_float_state(tid, Some(&floats));

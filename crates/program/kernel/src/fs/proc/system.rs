@@ -59,6 +59,8 @@ pub(super) const FILES: Table = &[
     ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id))),
     ("/proc/sys/kernel/random/{entropy_avail,poolsize}", Text("256")),
     ("/proc/sys/kernel/random/uuid", Computed(random_uuid)),
+    ("/proc/sys/kernel/seccomp/actions_avail", Text("kill_process kill_thread trap errno trace log allow")),
+    ("/proc/sys/kernel/seccomp/actions_logged", Text("")),
     ("/proc/sys/kernel/version", Text("#1 SMP Understudy")),
     ("/proc/sys/crypto/fips_enabled", Text("0")),
     ("/sys/{block,class/block,dev/block,dev/char,devices/virtual,firmware,module}", Directory),

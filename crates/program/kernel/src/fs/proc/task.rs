@@ -385,6 +385,8 @@ fn status(cx: &mut Call, task: Task) -> Vec<u8> {
             ("CapBnd", format!("{:016x}", credentials.capabilities.bounding)),
             ("CapAmb", format!("{:016x}", credentials.capabilities.ambient)),
             ("NoNewPrivs", u8::from(process.no_new_privileges).to_string()),
+            ("Seccomp", kernel.seccomp.number_of_mode(tid).to_string()),
+            ("Seccomp_filters", kernel.seccomp.filters_of(tid).count().to_string()),
             ("Cpus_allowed", processors::mask(cpus, may_use)),
             ("Cpus_allowed_list", processors::list(cpus, may_use)),
             ("Mems_allowed", "00000000,00000001".to_owned()),

@@ -85,9 +85,13 @@ impl Kernel {
         let has_waiter = |channel, events: Ready| {
             self.waits.waiters(channel, events.bits()).any(|it| !self.is_stopped(it))
         };
+        let wakes = |channel, events| {
+            has_waiter(channel, events)
+                || self.epolls.watching(channel, events).any(|epoll| has_waiter(epoll.changes(), Ready::READ))
+        };
         let channel = Channel::Inet(socket);
-        has_waiter(channel, events)
-            || self.epolls.watching(channel, events).any(|epoll| has_waiter(epoll.changes(), Ready::READ))
+        wakes(channel, events)
+            || self.channels_behind_polls(channel, events).any(|next| wakes(next, Ready::READ))
             || has_waiter(Channel::Everything, Ready::READ)
     }
 }
