@@ -25,6 +25,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md). Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
 - [epoll](epoll.md). Keep an unsaved set of candidates, and save only edges that are not yet reported.
 - [Standing in for an old machine](old-machines.md). Keep its name, MAC address and sysctls in the spec, and multicast within the service.
+- [A whole machine](whole-machine.md). Make `/proc` and `/sys` from tables by subject, accept settings that change nothing and name them, and add handles, filters and polls.
 - [32-bit programs](i386.md). Translate each call once at entry, describe each layout once, and emulate segments.
 - [Backups](backups.md). Exports in shared chunks, and a restore that is fenced as a recovery is.
 - [The archive](archive.md). A daemon with no vote asks a backup for the changed lines every 5 s, and deletes nothing on silence.

@@ -1,5 +1,7 @@
 //! What a program finds of a whole machine, where that depends on its service's options or age.
 
+use std::process::Command;
+
 use image::Image;
 use libtest_mimic::Trial;
 use model::Stdin;
@@ -8,6 +10,7 @@ use state::{Format, Kind, RecordSource, StateVersion};
 
 use crate::embedded;
 use crate::identity::output_of;
+use crate::programs::Running;
 use crate::restoring::run_until;
 
 pub fn all() -> Vec<Trial> {
@@ -88,8 +91,7 @@ fn the_control_group_and_the_topology_have_the_services_limits() {
     let script = "cd /sys/fs/cgroup; stat -fc %T .; grep -c cgroup2 /proc/mounts; cat memory.max cpu.max cpuset.cpus.effective
         cd /sys/devices/system; cat node/node0/cpumap cpu/cpu33/topology/thread_siblings; ls -d cpu/cpu[0-9]* | wc -l
         lscpu -p=socket,node,core | tail -n 1; grep -o ' sse4_2\\| avx' /proc/cpuinfo | sort -u";
-    let features = platform::CpuFeatures::of_machine().names().into_iter().filter(|it| it.starts_with("avx"));
-    let hidden = platform::CpuFeatures::can_be_hidden() || features.count() == 0;
+    let hidden = sandbox::CpuFeatures::can_be_hidden() || !is_x86_feature_detected!("avx");
     assert_eq!(
         output_of(
             &[
@@ -231,8 +233,7 @@ fn the_clock_is_as_synchronized_as_the_hosts() {
     let script = "import ctypes, struct
 report = ctypes.create_string_buffer(208); state = ctypes.CDLL(None).adjtimex(report)
 print(state, struct.unpack_from('i', report, 40)[0] & 0x40)";
-    let of_host =
-        || platform::clock_discipline().map(|(state, it)| format!("{state} {}\n", it.status & 0x40));
+    let of_host = || Running::start(Command::new("python3").args(["-c", script])).finish().expect_success();
     let (before, seen) = (of_host(), output_of(&[], "python3", script));
-    assert!([before, of_host()].contains(&Some(seen)));
+    assert!([before, of_host()].contains(&seen));
 }

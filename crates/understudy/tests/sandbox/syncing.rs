@@ -48,7 +48,8 @@ libc, word = ctypes.CDLL(None), ctypes.c_long
 def call(*words): assert libc.syscall(*map(word, words)) >= 0
 def submit(operation, flags):
     context, request = word(), ctypes.create_string_buffer(64)
-    struct.pack_into('QIIHHIQQ', request, 0, 0, 0, flags, operation, 0, file, ctypes.addressof(context), 1)
+    piece = (ctypes.addressof(context), 1) if operation == 1 else (0, 0)
+    struct.pack_into('QIIHHIQQ', request, 0, 0, 0, flags, operation, 0, file, *piece)
     entry = word(ctypes.addressof(request))
     call(206, 1, ctypes.addressof(context)); call(209, context.value, 1, ctypes.addressof(entry))
 ";

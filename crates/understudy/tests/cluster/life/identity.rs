@@ -1,6 +1,7 @@
 //! A service is the same machine to its program, wherever it runs.
 
 use super::{three_nodes, with_a_failover};
+use crate::harness::await_value;
 
 #[test]
 fn a_machines_identity_outlasts_a_failover_and_an_import_and_follows_an_update() {
@@ -9,7 +10,13 @@ fn a_machines_identity_outlasts_a_failover_and_an_import_and_follows_an_update()
     let identity_of = |name: &str| cluster.ok(&format!("exec {name} -- cat {files}"));
     cluster.ok("run old --hostname Disp01.corp --mac-address 00:1a:2b:3c:4d:5e --sysctl kernel.msgmax=9000 -- sleep 600");
     cluster.ok("exec old -- sysctl -w kernel.msgmni=7");
+    cluster.ok("exec old -- sysctl -w vm.swappiness=3");
+    // A replica's jail must let it ask its host.
+    cluster.ok(
+        "exec old -- python3 -c 'import ctypes; exit(ctypes.CDLL(None).adjtimex(bytes(bytearray(208))) < 0)'",
+    );
     with_a_failover(&cluster, "old", |kill| kill());
+    await_value(|| cluster.ok("status old"), |status| status.contains("No effect    vm.swappiness=3"));
     cluster.ok("export old old.export");
     cluster.ok("import twin old.export");
     for name in ["old", "twin"] {
