@@ -85,10 +85,15 @@ impl Stack {
         self.local_ports = ports;
     }
 
+    /// The usual ports come first, since only those are known outside as not being the program's choice.
     fn find_port(&self, id: SocketId, suits: impl Fn(u16) -> bool) -> Option<u16> {
-        let ports = &self.local_ports;
-        let first = ports.start() + (self.unguessable(id, Moment(0)) as usize % ports.len()) as u16;
-        (first..=*ports.end()).chain(*ports.start()..first).find(|port| suits(*port))
+        let (all, drawn) = (self.local_ports.clone(), self.unguessable(id, Moment(0)) as usize);
+        let usual = *all.start().max(USUAL_LOCAL_PORTS.start())..=*all.end().min(USUAL_LOCAL_PORTS.end());
+        let among = |ports: &RangeInclusive<u16>| {
+            let first = ports.start() + drawn.checked_rem(ports.len())? as u16;
+            (first..=*ports.end()).chain(*ports.start()..first).find(|port| suits(*port))
+        };
+        among(&usual).or_else(|| (usual != all).then(|| among(&all))?)
     }
 
     /// Gives a socket a port of its own, unless it has one. Returns the port.
