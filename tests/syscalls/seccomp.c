@@ -41,6 +41,15 @@ TEST(a_filter_sees_the_call_as_it_was_made) {
     CHECK(strstr(text_of("/proc/self/status"), "Seccomp:\t2\n"));
 }
 
+TEST(a_call_that_was_allowed_is_judged_again_by_other_arguments_and_new_filters) {
+    CHECK_EQ(INSTALL(0, FOR_CALL(SYS_getppid), LOAD(args[0]), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1), ALLOW,
+                     RETURN(SECCOMP_RET_ERRNO | EXDEV)), 0);
+    CHECK(syscall(SYS_getppid, 0) > 0 && syscall(SYS_gettid) > 0);
+    CHECK_ERRNO(syscall(SYS_getppid, 1), EXDEV);
+    CHECK_EQ(INSTALL(0, FOR_CALL(SYS_gettid), RETURN(SECCOMP_RET_ERRNO | EPIPE)), 0);
+    CHECK_ERRNO(syscall(SYS_gettid), EPIPE);
+}
+
 TEST(a_filter_computes) {
     const struct { int operation; unsigned result; } all[] = {
         {BPF_ADD, 110}, {BPF_SUB, 104}, {BPF_MUL, 321}, {BPF_DIV, 35}, {BPF_OR, 107},

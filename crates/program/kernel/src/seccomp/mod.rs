@@ -31,6 +31,8 @@ const I386: u32 = 0x4000_0003;
 /// Of all of a thread's filters together, each of which counts for a few more than it has.
 const MOST_STEPS: usize = 32768;
 const STEPS_BETWEEN_FILTERS: usize = 4;
+/// Of each size of program.
+const CALL_NUMBERS: usize = 512;
 
 state::id! {
     pub(crate) struct FilterId(u64);
@@ -64,6 +66,8 @@ state::saved! {
     derived {
         /// The threads and filters that name each filter. In its record, a `fork` would ship the whole program again.
         users: FxHashMap<FilterId, u32>,
+        /// For a thread's newest filter: a bit for each call that all of them have allowed by its number alone.
+        allowed: FxHashMap<FilterId, [u64; 2 * CALL_NUMBERS / 64]>,
     }
 }
 
@@ -118,6 +122,7 @@ impl Seccomp {
         while let Some(id) = released.take() {
             if *self.users.entry(id).and_modify(|users| *users -= 1).or_default() == 0 {
                 self.users.remove(&id);
+                self.allowed.remove(&id);
                 released = self.filters.remove(&id).and_then(|filter| filter.older);
             }
         }
@@ -131,6 +136,24 @@ impl Seccomp {
     /// Whether all that confines `other` confines this thread too.
     pub fn includes(&self, tid: Tid, other: Tid) -> bool {
         self.mode_of(other).is_none_or(|mode| self.filters_of(tid).any(|id| mode == Mode::Filtered(id)))
+    }
+
+    /// The most severe result of a thread's filters. Of two with the same action, the newer holds.
+    fn judge(&mut self, tid: Tid, data: &program::Data) -> Option<u32> {
+        let (newest, [number, architecture, ..]) = (self.filters_of(tid).next()?, *data);
+        let place = Some(number as usize).filter(|&it| it < CALL_NUMBERS);
+        let bit =
+            place.map(|it| 2 * it + usize::from(architecture == I386)).map(|it| (it / 64, 1 << (it % 64)));
+        if bit.zip(self.allowed.get(&newest)).is_some_and(|((word, mask), bits)| bits[word] & mask != 0) {
+            return Some(action::ALLOW);
+        }
+        let mut furthest = 0;
+        let results = self.filters_of(tid).map(|id| self.filters[id].program.run(data, &mut furthest));
+        let result = results.min_by_key(|result| (result & action::MASK) as i32)?;
+        if let Some((word, mask)) = bit.filter(|_| result == action::ALLOW && furthest <= 1) {
+            self.allowed.entry(newest).or_default()[word] |= mask;
+        }
+        Some(result)
     }
 
     pub fn add_filter(&mut self, tid: Tid, id: FilterId, program: Program) -> Result<(), Errno> {
@@ -155,9 +178,8 @@ impl Call<'_> {
     pub fn screen(&mut self, registers: &Registers, is_of_i386: bool) -> Option<Verdict> {
         const SYS_SECCOMP: i32 = 1;
         const LARGEST_ERRNO: u32 = 4095;
-        let seccomp = &self.kernel.seccomp;
         let (number, architecture) = (registers.rax as u32, if is_of_i386 { I386 } else { X86_64 });
-        if seccomp.mode_of(self.tid)? == Mode::Strict {
+        if self.kernel.seccomp.mode_of(self.tid)? == Mode::Strict {
             return (!is_allowed_strictly(number, architecture)).then(|| {
                 self.end_thread(ExitStatus::Killed(Signal::SIGKILL));
                 Verdict::Ended
@@ -170,8 +192,7 @@ impl Call<'_> {
         };
         let call = u64::from(architecture) << 32 | u64::from(number);
         let data: program::Data = zerocopy::transmute!([call, rip, a, b, c, d, e, f]);
-        let results = seccomp.filters_of(self.tid).map(|id| seccomp.filters[id].program.run(&data));
-        let result = results.min_by_key(|result| (result & action::MASK) as i32)?;
+        let result = self.kernel.seccomp.judge(self.tid, &data)?;
         let detail = result & !action::MASK;
         let info = SigInfo { errno: detail as i32, ..SigInfo::new(Signal::SIGSYS, SYS_SECCOMP, rip, call) };
         Some(match result & action::MASK {

@@ -152,11 +152,14 @@ impl Program {
         self.0.len()
     }
 
-    /// A division by zero gives 0.
-    pub(super) fn run(&self, data: &Data) -> u32 {
+    /// A division by zero gives 0. It raises `furthest` to the last word of the data that it reads.
+    pub(super) fn run(&self, data: &Data, furthest: &mut u8) -> u32 {
         let (mut at, mut accumulator, mut index, mut scratch) = (0, 0u32, 0, [0; SCRATCH_WORDS as usize]);
         while let Some(&step) = self.0.get(at) {
             at += 1;
+            if let Step::Load(Operand::Data(word)) = step {
+                *furthest = word.max(*furthest);
+            }
             let value = |operand| match operand {
                 Operand::Constant(constant) => constant,
                 Operand::Accumulator => accumulator,
