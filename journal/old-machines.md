@@ -7,7 +7,7 @@ that `ip addr show eth0` and `setarch --uname-2.6` failed, and that a server whi
 Changing them restarts the program, since most read them once. Gateways forward IP packets, so the MAC address is on no wire, and two services may have the same.
 An independent check by a model found that an update left only the old name in `/etc/hosts`, so the new one could not be looked up. It now goes first on the service's line.
 
-**Sysctls.** One table in `model` has each name, default and range, for the command and the kernel alike. Only those that take effect are there: accepting the rest would tell an operator that something was tuned.
+**Sysctls** ([since changed](whole-machine.md#settings)). One table in `model` has each name, default and range, for the command and the kernel alike. Only those that take effect are there: accepting the rest would tell an operator that something was tuned.
 For the same reason a value that can't be had is refused, and not cut down. Semaphore sets, queues and segments had shared one limit of 4,096, and now have one each.
 
 **Multicast and broadcast** are delivered to the service's own sockets, and no packet is made. Carrying groups through gateways would need membership there, and was not built.
