@@ -61,7 +61,14 @@ A filter is decoded once, and checked as Linux does. The count of its users is n
 A program without one pays one test of an empty table for each call. That was not measured.
 Interpreting 300 steps took 2.4 µs of each call. So, as on Linux, a call that all filters allow by its number alone is remembered.
 
-SPEEDS
+| Nanoseconds, in three runs of a build with assertions on a busy machine | Linux | Sandbox |
+|---|---|---|
+| A null call | 117 | 520 to 690 |
+| With a filter of 300 steps, interpreted each time | | 2,950 |
+| The same, remembered | 134 to 142 | 540 to 740 |
+| Opening by handle, and closing | 1,010 to 1,380 | 3,600 to 4,800 |
+| A poll that a write ends, in four calls | 1,120 to 1,370 | 4,500 to 7,800 |
+| The same beside 20,000 pending ones | 1,180 to 1,300 | 5,600 to 7,900 |
 
 ## Asynchronous I/O
 

@@ -201,8 +201,8 @@ TEST(descriptors_in_flight) {
 }
 
 // Each hole splits a mapping of the host's too, and the host has a limit of its own.
-TEST(holes_in_memory) {
-    const long page = 4096, pages = 140000;
+static void make_holes(long pages) {
+    const long page = 4096;
     char *memory = mmap(NULL, pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     CHECK(memory != MAP_FAILED);
     for (long at = 0; at < pages; at += 256) memory[at * page] = 1;
@@ -210,6 +210,16 @@ TEST(holes_in_memory) {
     while (hole < pages && munmap(memory + hole * page, page) == 0) hole += 2;
     CHECK_EQ(errno, ENOMEM);
     for (long at = 0; at < pages; at += 256) CHECK_EQ(memory[at * page], 1);
+}
+
+TEST(holes_in_memory) {
+    CHECK_EQ(write(open("/proc/sys/vm/max_map_count", O_WRONLY), "65530", 5), 5);
+    make_holes(140000);
+}
+
+TEST(holes_that_only_the_memory_limit_bounds) {
+    make_holes(800000);
+    CHECK(free_megabytes() < 4);
 }
 
 // A write to a page that has been read doesn't trap, so it is charged only later, when its writer may be asleep.
