@@ -71,7 +71,7 @@ def describe(hardware, records):
 
 
 def describe_loss(hardware, services, operator, lost):
-    struck, now, before, protected, whole = min(lost.values()), {}, None, None, {}
+    struck, now, before, protected, hit, whole = min(lost.values()), {}, None, None, [], {}
     for look in operator["status"]:
         if look["time"] > struck:
             before = before or dict(now)
@@ -98,7 +98,7 @@ def describe_loss(hardware, services, operator, lost):
     most = max(received.values(), default=0)
     print(f"  {received.total() / 1e9:.1f} GB copied")
     limit = f"{most / hardware.budget:.1f} s: the busiest receiver's {most / 1e9:.2f} GB at its budget"
-    describe_phase(hardware, "the repair", struck, repairs, limit)
+    describe_phase(hardware, f"the repair of {len(whole)} of {len(hit)}", struck, repairs, limit)
     needless = [it for it in operator["events"] if it["kind"] == "failover" and it["detail"].split()[1] not in lost]
     print(f"  {len(needless)} failovers from machines that lived: {[it['subject'] for it in needless][:20]}")
 
