@@ -50,6 +50,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [Spending idle cores on latency](idle-cores.md). The emptier a machine, the shorter its epochs; and what else was tried for the full one.
+- [Letting a starting program's rewrites merge](cold-compilers.md). A JVM starts up to a third sooner, and why twice its native time is out of reach.
 - [Dropping cold copies](cold-copies.md). After a fill, and when memory is short: 3.35 times the heap for 4.25.
 - [One mapping for a heap, protected where it is touched](wide-mappings.md). A thousand processes are back within a second, and a witness shows the pages that the host has reclaimed.
 - [Processes that hand over to each other](relays.md). A forking server's brief turns share one CPU, on the supervisor's core.

@@ -101,6 +101,19 @@ pub mod window {
     pub const FLUSH_STEP: Duration = ms(25);
 }
 
+/// Letting the changes of a program that is starting merge. `journal/cold-compilers.md` has the measurements.
+pub mod merging {
+    use super::*;
+
+    /// Its log lines are this late at most, and a failover has it repeat about this much.
+    pub const LONGEST: Duration = ms(2000);
+    /// An epoch is what can be committed in this time. So backups stay current, and the first client waits for two at most.
+    pub const COMMIT_TIME: Duration = ms(800);
+    /// It is at most so many times as large as the one that has shown that rate.
+    pub const GROWTH: u64 = 8;
+    pub const LARGEST: u64 = 256 << 20;
+}
+
 /// Slowing down for a backup that falls behind.
 pub mod lag {
     use super::*;

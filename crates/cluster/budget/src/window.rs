@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use state::Moment;
 
+use crate::settings::merging;
 use crate::settings::window::{
     COMMIT_TIME, EPOCHS, LARGEST, LEAST_DENSITY, LONGEST_UNLOADED, MAX_IN_FLIGHT, SLOWEST_FLUSH, SMALLEST,
     UNLOADED, UNLOADED_TRUSTED_FOR, USUAL,
@@ -40,6 +41,8 @@ pub(crate) struct Window {
     /// What part of the dirty bytes has lately been shipped. It rises at once, and falls slowly.
     density: f64,
     still_dirty: u64,
+    /// What can be committed in [`merging::COMMIT_TIME`].
+    merged: u64,
 }
 
 impl Window {
@@ -54,6 +57,7 @@ impl Window {
             unloaded: (now, Duration::ZERO),
             density: 1.0,
             still_dirty: 0,
+            merged: 0,
         }
     }
 
@@ -88,6 +92,11 @@ impl Window {
         ((weight as f64 / self.density) as u64).min(self.still_dirty + weight * LEAST_DENSITY)
     }
 
+    /// The same while changes merge. Each page is taken to change entirely.
+    pub fn merged_epoch(&self) -> u64 {
+        self.merged.max(self.full_epoch())
+    }
+
     /// How many of an open epoch's dirty bytes did not stay so from the last.
     pub fn newly_dirty(&self, dirty_bytes: u64) -> u64 {
         dirty_bytes.saturating_sub(self.still_dirty)
@@ -114,6 +123,10 @@ impl Window {
         let took = (now - flight.cut_at).max(Duration::from_micros(1));
         if flight.queued <= UNLOADED {
             self.unloaded = (now, took.min(LONGEST_UNLOADED));
+        }
+        if flight.queued * merging::GROWTH >= self.merged || took > merging::COMMIT_TIME {
+            let growth = merging::COMMIT_TIME.div_duration_f64(took).min(merging::GROWTH as f64);
+            self.merged = ((flight.queued as f64 * growth) as u64).min(merging::LARGEST);
         }
         self.best_rate = self.best_rate.max(flight.queued as f64 / took.as_secs_f64());
         let is_last = self.flights.front().is_none_or(|next| next.index > index);

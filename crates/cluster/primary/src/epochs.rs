@@ -11,7 +11,7 @@ use wire::GatewayId;
 use wire::traffic::{Outbound, OutboundBody};
 
 use crate::grace::OUTAGE;
-use crate::{Cut, Order, Output, Primary, Run, Sandbox, Timer, Visible, Woken};
+use crate::{Cut, Life, Order, Output, Primary, Run, Sandbox, Timer, Visible, Woken};
 
 pub(crate) struct Uncommitted {
     pub index: u64,
@@ -33,12 +33,20 @@ impl<S: Sandbox> Primary<S> {
         Open { has_output, is_busy: open.is_busy || self.has_input, ..open }
     }
 
+    /// From a program's start until it first listens or sends, only operators can be waiting for an epoch.
+    fn may_merge(&self) -> bool {
+        (!self.ledger.has_spoken || self.ledger.health.is_silent())
+            && matches!(self.life(), Life::Running { .. })
+            && !self.requests.are_under_way()
+            && self.sandbox.gains_from_merging()
+    }
+
     pub(crate) fn plan(&mut self, now: Moment, replica: &Replica, path: Path) -> Plan {
         self.ledger.changed |= self.has_expired(Timer::Scrub, now);
         self.wants_follow_up |= self.has_expired(Timer::FollowUp, now);
         let group = Group { takes_epochs: replica.next_epoch().is_some(), interval: replica.epoch_spacing() };
         let open = self.open();
-        self.budget.path = path;
+        (self.budget.path, self.budget.may_merge) = (path, self.may_merge());
         let mut plan = self.budget.plan(now, open, group);
         let may_cut = self.ingress.may_cut();
         plan.takes_input |=

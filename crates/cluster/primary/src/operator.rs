@@ -31,6 +31,10 @@ impl Requests {
     pub fn new(seed: u64) -> Self {
         Self { last_ticket: 0, last_own_id: seed, unanswered: BTreeMap::new(), held: VecDeque::new() }
     }
+
+    pub fn are_under_way(&self) -> bool {
+        !self.unanswered.is_empty() || !self.held.is_empty()
+    }
 }
 
 impl<S: Sandbox> Primary<S> {

@@ -79,6 +79,11 @@ pub trait Sandbox {
         false
     }
 
+    /// Whether the program rewrites much of its memory, and neither a client nor a neighbour would feel a large epoch.
+    fn gains_from_merging(&self) -> bool {
+        false
+    }
+
     /// Whether so much is uncommitted that the program must wait.
     fn is_backlogged(&self) -> bool {
         false

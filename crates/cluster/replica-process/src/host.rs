@@ -64,7 +64,9 @@ impl Host for Process {
 
     fn propose(&mut self, now: Moment, term: Term, index: u64, mut epoch: Epoch) -> Result<()> {
         epoch.is_reported |= self.service.has_files_requests();
-        self.sharing.note_cut(self.replica.clock.instant(now), !epoch.output.is_empty());
+        // The resets for clients that come too early are no reason for anyone to give way.
+        let has_clients = || self.service.sandbox().is_none_or(|it| !it.is_churning_alone());
+        self.sharing.note_cut(self.replica.clock.instant(now), !epoch.output.is_empty() && has_clients());
         self.trace.write(|| {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
             Event::Cut { term, index, synced: epoch.synced, packets }

@@ -24,6 +24,8 @@ pub(crate) struct Program {
     /// For the restore, if the backup has kept one ready.
     warm: Option<EmptySandbox>,
     clock: Clock,
+    /// Other services of this machine have clients, whose commits would wait behind a large epoch.
+    pub has_busy_neighbours: bool,
 }
 
 /// Who has the image.
@@ -40,7 +42,7 @@ const CHANGING: &str = "nothing looks at the image while it changes hands";
 impl Program {
     pub fn new(mut image: Box<Image>, warm: Option<EmptySandbox>, clock: Clock) -> Self {
         image.set_encoding(Encoding::PackedDeltas);
-        Self { owner: Owner::Nobody(image), warm, clock }
+        Self { owner: Owner::Nobody(image), warm, clock, has_busy_neighbours: true }
     }
 
     /// Ends the program, and returns the image as of the last committed epoch.
@@ -275,6 +277,10 @@ impl primary::Sandbox for Program {
 
     fn is_preparing_cut(&self) -> bool {
         self.running().is_some_and(Sandbox::is_stopping)
+    }
+
+    fn gains_from_merging(&self) -> bool {
+        !self.has_busy_neighbours && self.running().is_some_and(Sandbox::is_churning_alone)
     }
 
     fn is_backlogged(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use libtest_mimic::Trial;
 use sandbox::ExitStatus;
 
+use crate::counter::Counter;
 use crate::embedded::{self, run_for};
 use crate::hangs::HangGuard;
 
@@ -41,7 +42,13 @@ pub fn all() -> Vec<Trial> {
     ];
     let with_slow_backups =
         cases.map(|(name, script)| crate::trial(module_path!(), name, move || run_with_slow_backups(script)));
-    with_slow_backups.into_iter().chain(crate::trials![rewriting_one_page_fills_no_epoch]).collect()
+    with_slow_backups
+        .into_iter()
+        .chain(crate::trials![
+            rewriting_one_page_fills_no_epoch,
+            only_a_program_that_rewrites_much_and_has_no_port_churns_alone
+        ])
+        .collect()
 }
 
 fn run_with_slow_backups(script: &str) {
@@ -87,4 +94,16 @@ fn rewriting_one_page_fills_no_epoch() {
         most
     };
     assert!(dirty_after_copying(5000) < dirty_after_copying(1) + DIRTY_MARK);
+}
+
+/// Only such a one may be given large epochs.
+fn only_a_program_that_rewrites_much_and_has_no_port_churns_alone() {
+    let mut program = Counter::start("sandbox/churn.c", &["/counter"]);
+    let mut churns_after = |orders: &[u8]| {
+        orders.iter().for_each(|order| assert_eq!(program.ask(&[*order]), "."));
+        program.sandbox.is_churning_alone()
+    };
+    assert!(!churns_after(b"w"), "a fill");
+    assert!(churns_after(b"ww"));
+    assert_eq!([b"t", b"c", b"u", b"c"].map(|order| churns_after(order)), [false, true, false, true]);
 }

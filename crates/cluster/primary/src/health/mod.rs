@@ -163,6 +163,11 @@ impl Health {
         self.tell(|monitor, now| monitor.note_start(now, spec, cause));
     }
 
+    /// Whether it has been restarted, and has sent nothing since.
+    pub fn is_silent(&self) -> bool {
+        self.is_silent
+    }
+
     /// Whether the program is to start again, whatever its policy says.
     pub fn is_restarting(&self) -> bool {
         self.restart.is_some()

@@ -192,6 +192,10 @@ impl Sandbox for Fake {
         true
     }
 
+    fn gains_from_merging(&self) -> bool {
+        true
+    }
+
     fn since_last_cut(&self) -> Duration {
         Duration::ZERO
     }

@@ -324,6 +324,25 @@ fn a_program_is_restored_to_end_only_if_it_has_or_a_new_revision_asks_for_that()
 }
 
 #[test]
+fn changes_merge_only_while_the_program_has_said_nothing_and_no_operator_waits() {
+    let merges = |change: fn(&mut Bench)| {
+        let mut bench = Bench::new(spec(DEAF));
+        bench.pass(SECOND);
+        bench.commits = false;
+        change(&mut bench);
+        bench.pass(GRACE / 2);
+        bench.primary().budget.may_merge
+    };
+    assert!(merges(|_| {}));
+    assert!(!merges(|bench| bench.primary().ledger.has_spoken = true));
+    assert!(!merges(stop));
+    assert!(!merges(|bench| {
+        let now = bench.now;
+        bench.primary().operate(now, 7, OperationId(1), Operation::Signal(0)).unwrap();
+    }));
+}
+
+#[test]
 fn a_commands_answer_waits_for_the_commit_of_its_epoch() {
     let mut bench = Bench::new(spec("old"));
     let now = bench.now;

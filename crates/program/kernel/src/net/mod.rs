@@ -136,6 +136,13 @@ impl Kernel {
         self.net.stack.open_connections()
     }
 
+    /// Whether the program has a connection, or a port on which clients can reach it.
+    pub fn may_have_peers(&self) -> bool {
+        let stack = &self.net.stack;
+        stack.open_connections() > 0
+            || stack.listeners().chain(stack.named_ports(tcp::Protocol::Udp)).next().is_some()
+    }
+
     /// How many bytes the program has read from the network, and how many have come.
     pub fn input_progress(&self) -> std::ops::Range<u64> {
         self.net.stack.input_progress()

@@ -31,6 +31,12 @@ impl Memory {
         self.dirty.unshipped_bytes()
     }
 
+    /// Whether the program has written much more than it would have taken to fill its memory.
+    pub fn rewrites_much(&self) -> bool {
+        const MUCH: u64 = 64 << 20;
+        self.collected_bytes > self.image.touched_bytes() / 8 * 9 + MUCH
+    }
+
     /// Only a cut can tell. A program that is just within its limit must not be cut for every page.
     pub fn may_be_over_limit(&self) -> bool {
         const SLACK: u64 = 1 << 20;
@@ -79,6 +85,7 @@ impl Memory {
     /// Ships all that has changed, just before a cut. No thread may be running.
     /// The image's pages are then of no use until [`patch_shipped`](image::Image::patch_shipped).
     pub fn collect(&mut self) -> Result<(), Error> {
+        self.collected_bytes += self.dirty.unshipped_bytes();
         let carriers = self.dirty.take_carriers_that_ran();
         let mut spaces = Vec::from_iter(carriers.filter_map(|it| self.mappings.space_in(it.process())));
         spaces.sort_unstable();

@@ -76,6 +76,8 @@ pub(crate) struct Memory {
     accounting: Accounting,
     policy: FaultPolicy,
     survey: Survey,
+    /// About how much all cuts have compared.
+    collected_bytes: u64,
     next_to_scrub: scrub::Cursor,
     lent_image: Option<LentFile>,
     /// Of the live pages.
@@ -108,6 +110,7 @@ impl Memory {
             accounting: Accounting::new(page_limit),
             policy: FaultPolicy::new(),
             survey: Survey::default(),
+            collected_bytes: 0,
             next_to_scrub: scrub::START,
             witness: None,
             lent_image: lent_image.map(|(file, _)| file),
