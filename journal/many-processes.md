@@ -40,3 +40,11 @@ Protected, with 1,000 children and a semaphore, asked for 4,000 requests a secon
 | The promise check's `flood`, once each on eight cores: the longest wait, s | 1.6 | 1.3 |
 
 **Cost.** The first 4 s still go to making processes, at 600 to 1,100 answers a second. It used to be 3 s, so a crowd that all stays busy does a little worse at first.
+
+## A later profile of a forking server
+
+With 64 clients that each ask eight times, it takes 330 to 350 connections a second, where the target is 1,000. The primary's thread has 0.48 of a core and the program 0.42, in series, while over half of four cores is idle.
+Each connection costs about 70 `ioctl`s and a dozen hand-overs. No function has over 3% of that but the host's switches, so the target needs cuts that run beside the program, and no tuning will reach it.
+
+Opening a crowd's hot pages after two writes, and cooling them at only one cut in 32, gave 360 and 381 connections a second against 332 and 347. PostgreSQL had 2,081 and 1,412 selects a second against 1,531 and 1,920,
+on an overloaded machine. That showed too little to keep it.
