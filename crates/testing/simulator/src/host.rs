@@ -230,6 +230,10 @@ impl Host for AtWork<'_> {
         Received { messages, has_more: false }
     }
 
+    fn claim_core(&mut self) -> bool {
+        true
+    }
+
     fn path(&self) -> Path {
         Path::default()
     }

@@ -1,0 +1,38 @@
+# Booking the disk ahead
+
+- **Problem.** Beside twenty programs that each try to dirty 400 MB/s, a service's p99 was 110 to 840 ms, against a target of twice its quiet one.
+  `why` put nearly all of that in the commit, with half of the cores idle. Heavy replicas were meant to have a quarter of the disk's time, and the disk took 1,000 to 1,200 MB/s, which is most of what it can.
+- **Choice.** A heavy replica books its turn before a large write, and up to 250 ms ahead. The wait doesn't count as a slow flush.
+- **Result.** p99 of 6.6 ms, where the old rule had 110. **The writers pay for it:** they dirty 56 MB/s together, and had 195.
+
+## Why the share was not kept
+
+We found these by reading, and mended them together, so we don't know each one's part.
+
+- A turn was booked *after* a write, for the same file's next one. Each new segment and each checkpoint began with a free write of up to 4 MB.
+- A booking ended 50 ms from now at the latest. Once writes took longer than that, nothing was held back, and so they took longer still.
+- The log timed the wait with the write. From 20 ms it takes its disk for a slow one, and guards large batches with a double. From 200 ms its primary widens its window.
+  That may be why [longer bookings alone](room-for-rounds.md#an-independent-check-by-a-model) once made things worse.
+
+## The variants
+
+`bench alone --heap 20M --test neighbours --duration 10s`, on eight cores of a quiet virtual machine with 32 (AMD EPYC). It was one build of `make quick` with switches, and each row is **one run**.
+
+| Booked | At most, ms | Share | p99 beside them; quiet, ms | They dirty, MB/s | The disk takes, MB/s |
+|---|---|---|---|---|---|
+| Afterwards, as it was | 50 | 1/4 | 110; 10.0 | 195 | 1,090 to 1,230 |
+| **Ahead** | **250** | **1/4** | **6.6; 5.7** | **56** | **230** |
+| Ahead | 250 | 1/12 | 9.2; 8.0 | 28 | 90 to 100 |
+| Ahead | 700 | 1/8 | 8.8; 7.1 | 26 | 120 to 130 |
+| That, and turns for freeing blocks too | 700 | 1/8 | 6.1; 9.0 | 30 | 130 to 140 |
+
+Nothing failed over. A smaller share or a longer queue buys the neighbour nothing more. **A wrong guess** was that discards hold up the log: they were under 60 MB/s throughout.
+
+The product differs from the second row in that a backup which takes turns never writes on its event loop, which would stand still for the wait.
+Its debug build had p99 of 17.4 ms beside them and 17.6 without, at 2,000 requests a second on four cores of a machine that was overloaded with compilers. One of the 21 services changed its primary in that run, and we don't know why.
+
+## What is left
+
+- While the writers start, and are not yet judged heavy, the neighbour's slowest 1% still wait up to 0.2 s, in its socket. The benchmark measures after that.
+- A heavy service's own commits may each wait 250 ms, where they waited 50.
+- Three nodes on one disk each take a quarter. Pages of files are written without a turn.
