@@ -10,6 +10,7 @@ mod operator;
 mod owed;
 mod placement;
 mod reports;
+mod structured;
 mod takers;
 mod turns;
 
@@ -102,6 +103,7 @@ impl Run {
                 .mapping_at(space, GuestAddr(addr))
                 .is_some_and(|mapping| mapping.backing == Backing::Object(space.object()))
         };
+        let has_room_for_structures = has_scratch(SCRATCH + 3 * 4096);
         if self.random.random_ratio(1, 20) && (0..3).all(|page| has_scratch(SCRATCH + page * 4096)) {
             let scratch =
                 arguments::scratch(&mut self.random, self.kernel.registers(tid).dialect().word_size());
@@ -109,6 +111,8 @@ impl Run {
         }
         let (number, arguments @ [rdi, rsi, rdx, r10, r8, r9]) = if self.random.random_ratio(1, 4) {
             arguments::useful_call(&mut self.random)
+        } else if has_room_for_structures && self.random.random_ratio(1, 12) {
+            self.structured_call(space)
         } else {
             (
                 *supported.choose(&mut self.random).unwrap(),
