@@ -7,4 +7,5 @@
 - **Fix.** Control goes by the term, and by the successor's word on whom it fled from. A flight from the heir ends the wish, and counts against the heir's node.
 - **Test.** `a_handover_is_not_ordered_again_when_the_primary_has_fled_*`, in `control`.
 - **Cost.** None known. A drain that has no other heir names the same one again.
-- **Not built.** Replicas could shun an heir that they have deposed, with no word from control. A primary that has fled by itself already refuses the role for 10 s.
+- **Not enough.** In the next run, ten `apply` commands at once kept the controller from placing one such service for two minutes, and it reached term 140. The loop's wish was then taken back.
+  So replicas should also shun an heir that they have deposed, with no word from control. That is not built. A primary that has fled by itself already refuses the role for 10 s.

@@ -28,3 +28,35 @@ The median service waited **44 s,** and the worst **135 s.** 622 requests were n
 But a collapse that outlasts its cause is the product's, and a real fleet with as little room could have one.
 
 **The next question.** Does the fleet hold with twice the cores for each node, and a tunnel for every five? That takes 200 servers of 3 cores.
+
+## The second run
+
+At 4b067969, with the same load, from eight machines. It **failed, and worse.** Hosts withheld 0.4 of a server's 3 cores, and tunnels and the like took 0.8. So the servers were 65% busy before the loss, and **we had not gained the room that we meant to.**
+
+**One `apply` of 10,000 never ended.** Placing them is one decision, in which the daemon neither reads etcd nor renews its lease. It had taken 5.4 s in the first run, and now took 17 to 20 s, so each try lost its lease. We don't know whether the processors or the build made that difference.
+Of ten parts of 1,000, begun 4 s apart, eight succeeded. The two others did when they were run again. All were there after 200 s.
+
+**With no load at all,** 20 to 75 services a second failed over in the half minute after that. Those that we looked at blamed links.
+
+**Under load** the median service's p50 was 15 ms. One gateway's host withheld three of its eight cores, and its clients fell behind before any fault.
+
+**125 nodes were lost** within 0.4 s, with the controller. **Within 10 s no service answered through any gateway, and none did again,** though the clients waited for 60 s after their load. No answer of 0.4 million was wrong, and no client was reset. The drain was not run.
+
+| | Before the loss | After it, and after the load |
+|---|---|---|
+| A gateway's cores | 1.2 | 2.1 to 2.9 |
+| It sent, MB/s | 9 | 15 to 29 |
+| It received | 11 | 5 to 15 |
+| A server's idle cores | 1.0 | none |
+
+- **The replicas healed meanwhile.** Copies began after 16 s. Half of the 3,753 services were whole after 33 s, and the last after 95. `status` then called 9,767 `protected`.
+- **The gateways' tunnels dropped 0.1 to 1.3 million packets each,** and reported their peers as silent. The median server's dropped five. Gateways logged that they were out of reach of most services.
+- So the jam was at the gateways, and fed itself with no client. That is like [the storm at 300 machines](bug-storm-of-copies.md). We guess that a queue of seconds lets every lease end before it is used, and that the asking for new ones keeps the queue full. **No packets were captured.**
+- In the first run 94% of the services answered again once the load had ended. The machines differ too much to say whether the build has become worse.
+
+## What to do next
+
+1. Bring the jam about on one machine: a gateway with thousands of services, a path that carries a fixed count of packets a second, and an eighth of the primaries lost. Count its datagrams by kind, and bound the kind that grows, for the gateway as a whole.
+2. Place a large `apply` in parts, or beside the lease's renewal.
+3. Have a service that has lately been deposed for a link rest before the next time.
+4. Only then borrow machines again. These two runs took 230 core-hours.

@@ -1,13 +1,65 @@
-# Where the time goes on a full machine
+# Where the time goes
 
 **Problem.** The primary, the queue of input and the sandbox's memory were rebuilt between 2f1c1fe and d4bf28e. Did that cost speed, how far is the main job from the hardware's limit, and what stands in the way?
 
 **Result.** No cost shows. The median run's worst p99 is 10.7 ms against 10.2, inside the old build's range, and CPU is 0.611 cores a service against 0.621. But the worst of the six runs was the new build's, and three runs can't rule out a few percent at p99.
 Both figures are about 1.8 times a bare model's. A typical request mostly waits for its round, and a third of the cores' time is idle.
 
-**This is one full machine, and not a fleet of 300.** It does one machine's work, 8 primaries and 16 backups, but its nodes share cores and a disk, and no packet crosses a wire.
+**The first section is of separate machines. The others are of one full machine.** That does one machine's work, 8 primaries and 16 backups, but its nodes share cores and a disk, and no packet crosses a wire.
+The second section has its newest runs. All later ones are of d4bf28e, and so is the result above.
 
-The first section has the newest runs. All others are of d4bf28e, and so is the result above.
+## On separate machines, at 4b067969
+
+`scripts/fleet report` prints all of this. **The full size, 300 machines at their peak, was not run:** it would take about 5,000 cores. These are three sets of 8 servers with 40 services, and one of 40 with 200.
+Each server is a virtual machine of 8 cores with five primaries and ten backups, under 20,000 requests a second. [Performance](../docs/performance.md#on-separate-machines) describes them, and compares release 0.3.
+
+| | 8 servers, three sets | 40 servers | The limit | Over it |
+|---|---|---|---|---|
+| **The start:** until half are full and protected, s | 25, 24, 34 | 22 | | |
+| 90% | 38, 39, 50 | 42 | | |
+| The last | **49, 54, 76** | **68** | 25, 28, 32; 25 | 1.9 to 2.7 |
+| **A request** of the median service: p50, ms | **13.1, 12.2, 12.0** | **15.0** | 8.8, 7.4, 8.6; 6.5 | 1.4 to 2.3 |
+| p90 | 22, 19, 19 | 26 | | |
+| p99 | 47, 34, 33 | 68 | | |
+| p99 of the service that 90% are better than | 220, 40, 46 | 158 | | |
+| p99 of the worst | 251, 49, 56 | 3,642 | | |
+| **The repair** of an eighth: until half have three copies, s | 9, 9, 9 | 10 | | |
+| 90% | 12, 30, 10 | 28 | | |
+| The last | **28, 30, 27** | **35** | 24; 26 | 1.15 to 1.4 |
+
+**How the limits were counted.** A start must put each heap on three disks and send it twice. The limit is the busiest server's bytes over the median disk's speed, 220 to 280 MB/s, which is slower than the links.
+A request needs what it takes natively, a round trip to a backup, and a flush. A repair needs the busiest receiver's bytes over its budget of 100 MB/s; the links would allow three times that.
+
+The servers' time, in %, from `/proc/stat`, as means of each run:
+
+| | The start, up to its 90% | The calm load | The repair, up to its 90% |
+|---|---|---|---|
+| Computing, in user mode | 8 to 10 | 23 to 25 | 27 to 28 |
+| In Linux: sending, writing, faults and switches | 25 to 35 | 23 to 24 | 29 to 31 |
+| In interrupts | 2 to 3 | 3 to 4 | 4 |
+| Idle, while a thread waited for the disk | 7 to 13 | 4 to 5 | 4 to 5 |
+| Idle otherwise | 35 to 44 | 35 to 37 | 26 to 30 |
+| Withheld by the host | 4 to 15 | 4 to 8 | 1 to 8 |
+| Of the busy time, the tunnels and Linux's own threads | 12 to 16 | 15 to 17 | 19 to 21 |
+| The disk was busy | 44 to 54 | 48 to 50 | 50 to 55 |
+| Sent; written, MB/s | 63 to 84; 210 to 284 | 40; 76 to 81 | 79 to 97; 117 to 144 |
+
+A request's stages, in ms, from `why`, as medians over each run of eight servers:
+
+| | Waits for its round | Unread | The program | The cut | The commit | Gateway and client, by difference |
+|---|---|---|---|---|---|---|
+| The typical one | 2.3 to 2.6 | 0.6 to 0.7 | 0.4 to 0.5 | 1.2 to 1.6 | 3.2 to 3.5 | about 4 |
+| The slowest 1% | 4.9 to 5.6 | 2.2 to 3.4 | 1.6 to 2.4 | 5.8 to 7.4 | 5.2 to 6.0 | |
+
+So a typical request spends about 45% on the network, 22% waiting for its round, 12% for a core, 8% for a disk, and the rest being worked on. For the slowest 1% the largest cause is a core, at 6 to 10 ms.
+
+**Why the last were last.**
+- **In a start they had more work and a slower machine.** They were the services of 2 GB. In every run the very last had a copy on a machine that lost 1.8 to 3.8 cores to its host.
+- **In a repair they had more work.** One copy of 2 GB takes 21.5 s of the budget, and no copy begins for 3 to 4 s.
+- **Among requests they waited for others.** Two thirds of the slowest samples name an outage, which is a gateway that stood still or a move. The worst of the 200 were behind a gateway that had lost two thirds of its cores.
+
+**What stands in the way.** Repairs are at their budget, so only a larger one, or a copy that several receivers share, would shorten them. A start writes about twice its replicas' bytes to disks that are its limit, and then waits for its slowest machine.
+Requests mostly wait for two round trips and a round, beside idle cores. The hard cases are elsewhere: [1,000 nodes jam](thousand-real-nodes.md) when a rack is lost.
 
 ## At ea8ac5b
 
