@@ -74,7 +74,19 @@ The rest is [copies' yielding](rebuild-bandwidth.md) to cores and disks, which i
 
 ## Two more, from rest
 
-At 1f2ad3c8, 21 million answers had no wrong one and no reset, and the longest waits were 0.57 and 0.78 s. p99, the bystanders and the repair's time all **missed**: [capacity](../docs/capacity.md) has the figures.
+At 1f2ad3c8, 21 million answers had no wrong one and no reset, and the longest waits were 0.57 and 0.78 s. p99, the bystanders and the repair's time all **missed.**
+
+| | native | a loss | another | target |
+|---|---|---|---|---|
+| cores withheld from a server, mean | 0.80 | 1.01 | 0.97 | |
+| and from a clients' machine | 1.34 | 1.03 | 0.85 | |
+| the median service's p50 before the loss, ms | 6 | 16 | 15 | |
+| its p99 | 41 | **59** | **62** | native + 15 |
+| the worst service's p99 | 99 | **250** | **235** | |
+| the longest wait of any request, s | 1.9 | 0.57 | 0.78 | 1 |
+| bystanders within twice their p99 | | **16 of 25** | **21 of 25** | nine in ten |
+| until all had three copies, s | | **19** | **16** | 1.5 times the next row |
+| the busiest receiver's bytes at its budget, s | | 5 | 5 | |
 
 - **p99 can't be judged well on these hosts.** The same servers without Understudy had 41 ms, and a stall of 1.9 s. We added 17 and 21 ms to that, and 8 to 10 ms to p50. So it was not only the evening out.
 - **Repairs took 19 and 16 s,** and the median service's 11 and 9. The survivors used 6.2 and 5.4 of their 8 cores, so we infer that copies were yielding. Letting them take more was not tried: the bystanders miss already.

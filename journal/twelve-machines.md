@@ -35,7 +35,7 @@ That build has [trials of heirs](room-by-trials.md), the new rule for balance, a
 
 - **No primary failed over in three times 300 s,** and there were 48, 19 and 4 handovers. The hosts withheld less than in the first turns, so not all of that is the build's. No change's own gain was measured.
 - **No client gave up,** in 190 million answers. Under 0.3 they did 183, 159,000 and 962,000 times, and without Understudy up to 174,000 times in 25 s: a native server can't leave a starved machine.
-- **The other native runs** had p50 of 7.8, 5.6 and 7.4 ms, and p99 of 486, 183 and 215. Against those any p99 would pass, so we compare with the better of each pair.
+- **The higher native figures** were p50 of 7.8, 5.6 and 7.4 ms, and p99 of 486, 183 and 215. Against those any p99 would pass, so we compare with the lower of each pair.
 - **Bystanders still miss.** Their calm p99 is now low, and the survivors are 70% busy while they repair.
 - **A start still has 56 to 74 `degraded` events,** as 0.3's had 72 to 77, and one to three failovers. A third of 0.3's time is less than the disks need for the heaps.
 
