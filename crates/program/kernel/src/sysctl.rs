@@ -26,6 +26,7 @@ impl Kernel {
         self.sysctls.insert(Sysctl::Overcommit as u8, 0);
         if is_upgraded {
             self.sysctls.insert(Sysctl::MostMappings as u8, USUAL_MOST_MAPPINGS);
+            self.sysctls.insert(Sysctl::SplitsEveryDatagram as u8, 0);
         }
         if has_setting {
             self.refuse_local_segments();

@@ -133,3 +133,19 @@ fn a_narrower_connect_to_holds_at_a_gateway_without_etcd() {
     cluster.ok("update app --undo");
     await_value(connects, |connects| *connects);
 }
+
+#[test]
+fn a_long_datagram_that_forbids_splitting_is_refused_unless_the_operator_overrides_that() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let script = format!(
+        "from socket import *\ns = socket(type=SOCK_DGRAM); s.setsockopt(IPPROTO_IP, 10, 2)\n\
+         try: print(s.sendto(bytes(1400), (\"{}\", 9)))\nexcept OSError as error: print(error.strerror)",
+        Machine::Clients.address()
+    );
+    for (name, options, said) in
+        [("plain", "", "Message too long\n"), ("old", "--sysctl net.ipv4.ip_no_pmtu_disc=1", "1400\n")]
+    {
+        cluster.ok(&format!("run {name} {options} -- sleep infinity"));
+        assert_eq!(cluster.ok(&format!("exec {name} -- python3 -c '{script}'")), said);
+    }
+}

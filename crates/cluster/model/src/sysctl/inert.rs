@@ -77,7 +77,7 @@ const PATTERNS: &[(&str, &str)] = &[
     ("net.ipv4.conf.{all,default,eth0,lo}.{promote_secondaries,route_localnet,rp_filter}", "0"),
     ("net.ipv4.conf.{all,default,eth0,lo}.{secure,send}_redirects", "0"),
     ("net.ipv4.icmp_{echo_ignore_broadcasts,ignore_bogus_error_responses}", "1"),
-    ("net.ipv4.{icmp_echo_ignore_all,ip_dynaddr,ip_forward,ip_no_pmtu_disc,ip_nonlocal_bind}", "0"),
+    ("net.ipv4.{icmp_echo_ignore_all,ip_dynaddr,ip_forward,ip_nonlocal_bind}", "0"),
     ("net.ipv4.icmp_ratelimit", "1000"),
     ("net.ipv4.igmp_max_memberships", "20"),
     ("net.ipv4.ip_default_ttl", "64"),

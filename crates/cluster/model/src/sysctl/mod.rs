@@ -85,6 +85,9 @@ sysctls! {
     LastLocalPort: "net.ipv4.ip_local_port_range" = 60999, 1..=65535;
     FirstUnprivilegedPort: "net.ipv4.ip_unprivileged_port_start" = 0, 0..=65535;
     OnlyIpv6: "net.ipv6.bindv6only" = 0, 0..=1;
+    // Unlike Linux's, it also overrides a socket's own wish, for a program that counts on an MTU of 1,500.
+    // Each start sets it to 0. The 1 is for a program that has run since release 0.3, which split every datagram.
+    SplitsEveryDatagram: "net.ipv4.ip_no_pmtu_disc" = 1, 0..=1, of 0..=3;
 }
 
 impl Sysctl {

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use abi::Errno;
 use linux_raw_sys::net::*;
+use model::Sysctl;
 use tcp::{Family, IpOptions, Link, Oversize, Protocol};
 
 use super::options::{integer, note_ignored};
@@ -68,6 +69,7 @@ pub(super) fn apply(
         (SOL_IPV6, IPV6_RECVERR) => it.queues_v6_errors = value != 0,
         (SOL_IP, IP_MTU_DISCOVER) => {
             it.oversize = match value as u32 {
+                _ if kernel.sysctl(Sysctl::SplitsEveryDatagram) != 0 => Oversize::Split,
                 IP_PMTUDISC_DO => Oversize::RefusedByPath,
                 IP_PMTUDISC_PROBE => Oversize::Probes,
                 IP_PMTUDISC_INTERFACE => Oversize::RefusedByLink,
