@@ -154,21 +154,34 @@ pub fn flip_bits(path: &Path, random: &mut impl Rng) {
     }
 }
 
-/// A batch starts a block, with a header that ends in its own checksum. It may have a double, which would mend it.
+/// A batch starts a block, with a header that ends in its own checksum. A double would mend it, and so would
+/// the two blocks of parity that lie just before or after it.
 pub fn damage_last_batch_but_one(store: &Path) {
     let field = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
     let (salt, mut batches) = (field(&fs::read(store.join("format")).unwrap(), 2), Vec::new());
     for segment in files(store, "segment-") {
         for (offset, block) in (0..).step_by(4096).zip(fs::read(&segment).unwrap().chunks_exact(4096)) {
             if xxhash_rust::xxh3::xxh3_64_with_seed(&block[..24], salt) == field(block, 24) {
-                batches.push((field(block, 0), segment.clone(), offset));
+                let end = offset + (32 + field(block, 8)).next_multiple_of(4096);
+                batches.push((field(block, 0), segment.clone(), offset..end));
             }
         }
     }
     let victim = batches.iter().map(|(number, ..)| *number).max().unwrap() - 1;
-    for (_, segment, offset) in batches.iter().filter(|(number, ..)| *number == victim) {
-        // The header, since the body may be empty.
-        OpenOptions::new().write(true).open(segment).unwrap().write_all_at(b"damage", offset + 16).unwrap();
+    for (_, segment, place) in batches.iter().filter(|(number, ..)| *number == victim) {
+        let file = OpenOptions::new().write(true).open(segment).unwrap();
+        let is_a_neighbours = |block: &u64| {
+            let mut neighbours =
+                batches.iter().filter(|(number, ..)| (1..=2).contains(&number.abs_diff(victim)));
+            neighbours.any(|(_, other, place)| other == segment && place.contains(block))
+        };
+        let before = place.start.saturating_sub(2 * 4096)..place.start;
+        let after = place.end..file.metadata().unwrap().len().min(place.end + 2 * 4096);
+        // Of the batch itself only the header, since the body may be empty.
+        for block in before.chain(after).step_by(4096).filter(|it| !is_a_neighbours(it)).chain([place.start])
+        {
+            file.write_all_at(b"damage", block + 16).unwrap();
+        }
     }
 }
 
