@@ -27,14 +27,21 @@ TEST(a_handle_follows_its_file_through_renames_and_processes) {
     CHECK_ERRNO(open_by_handle_at(AT_FDCWD, handle, O_RDONLY | O_DIRECTORY), ENOTDIR);
 }
 
+// On ext4, Linux says ENOMEM while another process is making a file with that inode.
+static int open_when_settled(struct file_handle *handle) {
+    int fd;
+    for (int tries = 0; (fd = open_by_handle_at(AT_FDCWD, handle, O_RDONLY)) < 0 && errno == ENOMEM && tries < 10000; tries++) usleep(1000);
+    return fd;
+}
+
 TEST(a_handle_of_a_removed_file_names_no_later_one) {
     close(make_file("file", ""));
     struct file_handle *handle = handle_of(AT_FDCWD, "file", 0);
     CHECK_EQ(unlink("file"), 0);
-    CHECK_ERRNO(open_by_handle_at(AT_FDCWD, handle, O_RDONLY), ESTALE);
+    CHECK_ERRNO(open_when_settled(handle), ESTALE);
     close(make_file("file", ""));
     handle_of(AT_FDCWD, "file", 0);
-    CHECK_ERRNO(open_by_handle_at(AT_FDCWD, handle, O_RDONLY), ESTALE);
+    CHECK_ERRNO(open_when_settled(handle), ESTALE);
 }
 
 TEST(directories_and_links_have_handles) {
