@@ -3,11 +3,23 @@
 - **Problem.** [Moves by waits](moving-by-waits.md) judged a backup's machine by its idle time, so [a starved primary stayed](bug-starved-primary-stays.md) beside machines that were only busy.
   And they took three readings for proof, so a host that withholds time in bursts moved sound primaries: about 100 handovers in 300 s among 40 services on eight separate machines.
 - **Choice.** A short trial on both machines shows what a thread gets. A difference must exceed what the readings' own scatter explains. Each machine tells of its own pauses.
-- **Result.** A starved primary leaves in about 0.5 s, and bursts move about a tenth as many. **The target of 0.5 s is still missed where the other machines can barely carry the load.**
+- **Result.** A starved primary leaves in about 0.5 s, and bursts move about a tenth as many. **The target of 0.5 s is missed on nearly full machines.**
 
 ## Figures
 
-All are from test builds on a guest whose other cores compiled, and each is one run. "Before" is 4191a199, and "after" is a draft of this work. The waits are the longest, in ms, of `bench uneven --impatient`.
+These took turns on 32 cores of an AMD EPYC, in builds without link-time optimization or a profile. Four nodes had two cores each, and eight services. They are the longest waits, in s.
+
+| | 2f1c1fe4 | fbe61afb |
+|---|---|---|
+| `bench uneven --impatient --rate 6000 --duration 6s`: `steal` 30% | 1.23, 1.23, 1.21 | 0.84, 1.25, 1.18 |
+| `steal` 90% | 2.88, 2.87, 3.69 | 1.54, 1.52, 1.34 |
+| `link` | out of time, 1.76, 1.31 | 1.92, 1.31, 2.32 |
+| The worst p99 before those faults | 0.05 to 0.31 | **0.12 to 0.38** |
+| Patient clients at 10,000/s, and a loss that grows from 35 to 60% in 50 s | out of time, 42, 49 | 45, 33, 50 |
+
+The other three nodes probably can't carry the last row's load, but no control was run. Why p99 is higher before the faults is not known.
+
+The rest are from test builds on a guest whose other cores compiled, and each is one run. "Before" is 4191a199, and "after" is a draft of this work. The waits are the longest, in ms, of `bench uneven --impatient`.
 
 | | Before | After |
 |---|---|---|
@@ -16,6 +28,7 @@ All are from test builds on a guest whose other cores compiled, and each is one 
 | Three nodes of one core, six at 2,000/s, which two cores barely carry: `steal` 60%, `freeze` 60% | not run | 296, 314 |
 | `steal` 90%, `freeze` 90% | not run | 412, 1,329 |
 | The same nodes at 1,000/s. All cores lose 30% to real-time loops, in bursts of 20 ms on average, for 60 s | 33 handovers, 2 failovers | 2 and 2 |
+| The same for 300 s, on fbe61afb | not run | 5 handovers, and 4 failovers in the first 0.1 s of bursts. **The target is none** |
 | Twenty heavy writers and three light services on those nodes | not run | 2 handovers as the writers began, and none in the next 11 minutes |
 
 In that last run two of the light services fell behind for good. A node of one core has no half to keep heavy programs to, and no move could help.
