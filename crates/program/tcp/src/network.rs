@@ -207,7 +207,7 @@ impl Stack {
                 // Our last ACK may be lost, and what comes again need not be the FIN.
                 if ended.last_ack.is_some() && segment.length() > 0 && !opens && !segment.is_reset() {
                     let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
-                    let timestamps = segment.echo();
+                    let timestamps = segment.own_timestamps();
                     self.outbox.push_segment(route, &Segment { timestamps, ..ack });
                 }
                 // A peer that goes on after its reset has not sent that itself, and would wait in vain.

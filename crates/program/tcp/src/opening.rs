@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 
 use state::{Journey, Moment};
 
-use crate::connection::{Connection, Echo, Ending};
-use crate::packet::{HEADERS, Route, Segment};
+use crate::connection::{Connection, Ending};
+use crate::packet::{HEADERS, NO_ECHO, Route, Segment};
 use crate::socket::{Owner, Role, Socket};
 use crate::time_wait::Ended;
 use crate::{Error, Protocol, Ready, Result, SocketId, Stack, State};
@@ -87,12 +87,12 @@ impl Stack {
             let (cookie, agreed) = self.saved.cookies.make(now, &self.saved.config.secret, route, syn);
             let agreed = Segment { timestamps: syn.timestamps, ..agreed };
             let connection = self.connection_from_cookie(now, listener, route, cookie, &agreed);
-            self.outbox.push_segment(route, &connection.syn(syn.echo()));
+            self.outbox.push_segment(route, &connection.syn(syn.own_timestamps()));
         } else {
             let id = self.add_child(listener, route);
             let mut connection = self.new_connection(id, now, route, earlier);
             connection.synchronize(syn);
-            self.add_connection(id, now, connection, syn.timestamps.map(|it| it.value));
+            self.add_connection(id, now, connection, syn.timestamps.and(Some(NO_ECHO)));
         }
         true
     }
@@ -137,7 +137,7 @@ impl Stack {
             self.add_child(listener, route),
             self.connection_from_cookie(now, listener, route, cookie, &syn),
         );
-        self.add_connection(id, now, connection, syn.timestamps.map(|it| it.value));
+        self.add_connection(id, now, connection, syn.timestamps.and(Some(NO_ECHO)));
         self.drive(id, now, |stream, _| stream.input_after(segment, journey));
         Some(true)
     }
@@ -263,7 +263,7 @@ impl Stack {
         (socket.role, socket.local, socket.peer, socket.error) =
             (Role::Connecting, route.local, Some(route.peer), None);
         let earlier = self.saved.time_wait.get(route, now, self.resumed);
-        let offer = (self.allows_timestamps && !route.is_internal()).then_some(Echo::OFFER);
+        let offer = (self.allows_timestamps && !route.is_internal()).then_some(NO_ECHO);
         self.add_connection(id, now, self.new_connection(id, now, route, earlier), offer);
         self.loop_back(now);
         Ok(())
@@ -281,8 +281,8 @@ impl Stack {
         fits.min(self.saved.sockets[id].options.max_segment.unwrap_or(fits))
     }
 
-    fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection, timestamp: Option<u32>) {
-        if let Some(first) = timestamp {
+    fn add_connection(&mut self, id: SocketId, now: Moment, connection: Connection, echo: Option<u32>) {
+        if let Some(first) = echo {
             self.saved.timestamps.insert(id, first);
         }
         self.saved.time_wait.remove(connection.route);

@@ -15,6 +15,8 @@ pub(crate) const HEADERS: u16 = 40;
 pub(crate) const TIMESTAMPS: u16 = 12;
 /// Some peers take zero for none.
 pub(crate) const OWN_TIMESTAMP: u32 = 1;
+/// Peers take no time from an echo of this.
+pub(crate) const NO_ECHO: u32 = 0;
 /// Kinds of option.
 const NO_OPERATION: u8 = 1;
 const TIMESTAMPS_KIND: u8 = 8;
@@ -166,9 +168,9 @@ impl<'a> Segment<'a> {
         header.fill_checksum(&from.into(), &to.into());
     }
 
-    /// What its timestamp is to be answered with.
-    pub fn echo(&self) -> Option<Timestamps> {
-        self.timestamps.map(|it| Timestamps::echoing(it.value))
+    /// For an answer to it, if it has some.
+    pub fn own_timestamps(&self) -> Option<Timestamps> {
+        self.timestamps.and(Some(Timestamps::echoing(NO_ECHO)))
     }
 
     pub fn is_reset(&self) -> bool {

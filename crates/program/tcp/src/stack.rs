@@ -11,7 +11,7 @@ use state::{Deadlines, LoadError, Map, Moment, Queues, RecordSink, RecordSource,
 use crate::aborted_calls::AbortedCalls;
 use crate::buffers::Buffers;
 use crate::complaints::{COMPLAINT_BYTES, Complaints};
-use crate::connection::{Connection, Echo, Ending, Histories, Stream, Unsaved};
+use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
 use crate::events::Events;
 use crate::fragments::Fragments;
@@ -52,7 +52,7 @@ state::saved! {
         /// Sockets whose connection failed after the peer's FIN. That is news only to a writer.
         pub finished_by_peer: Map<SocketId, (), 110>,
         histories: Histories,
-        /// The connections that have timestamps, each with [the peer's first](Echo::first).
+        /// The connections that have timestamps, each with [its first echo](Unsaved::first_echo).
         pub timestamps: Map<SocketId, u32, 155>,
         pub ip_options: Map<SocketId, IpOptions, 117>,
         pub arrivals: Queues<SocketId, 118>,
@@ -261,7 +261,7 @@ impl Stack {
         self.routes.insert(connection.route, id);
         let mut unsaved = Unsaved::new(id, connection, &self.saved.buffers);
         unsaved.history = self.saved.histories.get(&id).copied().unwrap_or(unsaved.history);
-        unsaved.echo = self.saved.timestamps.get(&id).map(|first| Echo::new(*first, connection));
+        unsaved.first_echo = self.saved.timestamps.get(&id).copied();
         self.unsaved.insert(id, unsaved);
         self.drive(id, now, |stream, _| stream.reconsider_window());
     }
@@ -371,7 +371,7 @@ impl Stack {
         if std::mem::replace(&mut stream.unsaved.deadline, deadline) != deadline {
             self.timers.set(id, &mut stream.unsaved.timer, deadline);
         }
-        let first = stream.unsaved.echo.map(|it| it.first);
+        let first = stream.unsaved.first_echo;
         if was_opening && self.saved.timestamps.get(&id) != first.as_ref() {
             match first {
                 Some(first) => drop(self.saved.timestamps.insert(id, first)),

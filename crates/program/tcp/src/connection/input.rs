@@ -4,7 +4,7 @@
 //! an earlier connection between the same ports, and an old one must change nothing.
 
 use super::flight::Flight;
-use super::{Echo, Ending, Stream};
+use super::{Ending, Stream};
 use crate::buffers::{TIGHT_BUFFER, has_room_to_write};
 use crate::packet::{Control, Segment};
 use crate::socket::Owner;
@@ -36,9 +36,9 @@ impl Stream<'_> {
         if segment.is_reset() && answers_our_syn {
             self.ending = Some(Ending::Abandoned(Error::ConnectionRefused));
         } else if segment.control == Control::Syn {
-            let timestamps = self.unsaved.echo.and(segment.timestamps);
+            let timestamps = self.unsaved.first_echo.and(segment.timestamps);
             self.connection.synchronize(&Segment { timestamps, ..*segment });
-            self.unsaved.echo = timestamps.map(|it| Echo::new(it.value, &self.connection));
+            self.unsaved.first_echo = timestamps.map(|it| it.value);
             if answers_our_syn {
                 self.establish();
                 self.ack_now();

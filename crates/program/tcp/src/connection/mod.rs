@@ -31,7 +31,6 @@ use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
-pub(crate) use self::timestamps::Echo;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment, TIMESTAMPS, Timestamps};
 use crate::socket::Socket;
@@ -255,7 +254,8 @@ pub(crate) struct Unsaved {
     /// When [`Stack::ask_peers`](crate::Stack::ask_peers) first probed the peer, until that has caught up.
     asked_at: Option<Moment>,
     pub exchange: crate::timing::Exchange,
-    pub echo: Option<Echo>,
+    /// If it has timestamps, or offers them: what it echoes until its handshake is surely over.
+    pub first_echo: Option<u32>,
 }
 
 impl Unsaved {
@@ -284,13 +284,13 @@ impl Unsaved {
             was_read_to_end: false,
             asked_at: None,
             exchange: Default::default(),
-            echo: None,
+            first_echo: None,
         }
     }
 
     /// Of each segment's headers, beyond the least.
     pub fn options_length(&self) -> u16 {
-        self.echo.map_or(0, |_| TIMESTAMPS)
+        self.first_echo.map_or(0, |_| TIMESTAMPS)
     }
 
     pub fn round_trip(&self) -> Duration {

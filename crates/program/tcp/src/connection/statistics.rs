@@ -100,7 +100,7 @@ impl Stack {
                 .min(connection.segment_size.saturating_add(HEADERS + unsaved.options_length()))
                 .into(),
             has_sack: connection.sack,
-            has_timestamps: unsaved.echo.is_some(),
+            has_timestamps: unsaved.first_echo.is_some(),
             window_shifts: connection.peer_shift.map(|peers| [peers, WINDOW_SHIFT]),
             receive_window: (connection.edge - connection.received).max(0) as u32,
             timeouts,

@@ -26,10 +26,10 @@ fn bring(script: &mut Script, text: &str, clock: u32, waited_ms: u64) {
 #[test]
 fn a_client_that_offers_timestamps_gets_them_and_they_take_room_from_each_segment() {
     let (mut script, id) = connected_at(7);
-    assert_eq!(script.own_timestamps, Some((1, 7)));
+    assert_eq!(script.own_timestamps, Some((1, 0)));
     script.write(id, 1500);
     script.expect(&[". 1:989 ack 1", ". 989:1501 ack 1"]);
-    assert_eq!(script.own_timestamps, Some((1, 7)));
+    assert_eq!(script.own_timestamps, Some((1, 0)));
 
     let (script, _) = Script::connected();
     assert_eq!(script.own_timestamps, None);
@@ -49,13 +49,14 @@ fn none_are_agreed_while_an_older_release_may_take_over_nor_on_its_connections_a
     assert_eq!(script.own_timestamps, None);
 }
 
+/// Any of these may be held, and Linux would take that time for a round trip.
 #[test]
-fn a_new_primary_sends_the_same_timestamp_and_echoes_nothing_until_it_hears_the_peer() {
+fn each_primary_sends_the_same_timestamp_and_echoes_none_of_a_clients() {
     let (mut script, id) = connected_at(7);
     bring(&mut script, ". 1:3 ack 1", 9, 0);
     script.write(id, 5);
     script.expect(&[". 1:6 ack 3"]);
-    assert_eq!(script.own_timestamps, Some((1, 9)));
+    assert_eq!(script.own_timestamps, Some((1, 0)));
     script.wait_ms(50);
     script.take_over();
     script.expect(&[". 1:6 ack 3"]);
@@ -63,7 +64,7 @@ fn a_new_primary_sends_the_same_timestamp_and_echoes_nothing_until_it_hears_the_
     bring(&mut script, ". 3:5 ack 6", 70, 0);
     script.write(id, 1);
     script.expect(&[". 6:7 ack 5"]);
-    assert_eq!(script.own_timestamps, Some((1, 70)));
+    assert_eq!(script.own_timestamps, Some((1, 0)));
 }
 
 #[test]
@@ -81,7 +82,7 @@ fn a_replayed_segment_is_taken_however_old_its_timestamp_and_is_not_timed() {
     assert_eq!(script.read(id), Ok(vec![1, 2, 3, 4, 5]));
     script.write(id, 1);
     script.expect(&[". 2:3 ack 6"]);
-    assert_eq!(script.own_timestamps, Some((1, 5000)));
+    assert_eq!(script.own_timestamps, Some((1, 0)));
 }
 
 #[test]
@@ -90,7 +91,7 @@ fn the_end_of_a_handshake_says_whether_there_are_timestamps_also_with_a_cookie_a
         let mut script = Script::listening();
         is_flooded.then(|| flood_with_syns(&mut script));
         bring(&mut script, "S 0", 7, 0);
-        assert_eq!((answers(&mut script), script.own_timestamps), (vec!["S. 0 ack 1".into()], Some((1, 7))));
+        assert_eq!((answers(&mut script), script.own_timestamps), (vec!["S. 0 ack 1".into()], Some((1, 0))));
         script.take_over();
         script.peer_clock = clock;
         script.inject(". 1 ack 1");
@@ -116,5 +117,9 @@ fn a_call_offers_timestamps_and_echoes_the_servers_first_also_after_a_takeover()
         script.take_over();
         script.expect(&[". 1 ack 1"]);
         assert_eq!(script.own_timestamps, clock.map(|it| (1, it)));
+        script.inject(". 1:3 ack 1");
+        script.write(id, 1);
+        script.expect(&[". 1:2 ack 3"]);
+        assert_eq!(script.own_timestamps, clock.and(Some((1, 0))));
     }
 }
