@@ -9,8 +9,7 @@
 |---|---|---|
 | Our timestamp | A clock that is saved with each epoch. It would not go back in a failover. But a primary sends committed packets again as they are, through other gateways, and a gateway puts a late ACK ahead of earlier packets. The peer would drop those | A constant. RFC 7323 wants a clock, to guard the peer against numbers that have come round, and gateways already drop output that is 2 s old |
 | The peer's | To drop old segments by it, which would drop each replay | No check. A packet's age does that |
-| The echo, after a failover | To save it, which is one more record for each connection in each epoch. A value that was saved seldom would make a round trip seem hours long | Zero until the peer is heard, from which Linux takes no time. The handshake's value is saved once, since a server's SYN cookie keeps options there |
-| The echo of a segment that was held | Its timestamp. Linux then times even a segment that it has sent twice, and [an outage would pass for a round trip](bug-outage-as-round-trip.md) | Zero |
+| The echo | The peer's latest timestamp, and zero after a failover or for input that has waited. That was built first, and [made Linux take a hold for a round trip](checks-of-timestamps.md#an-echo-that-was-held) | Zero, from which Linux takes no time. Only the end of a call's handshake echoes, and that value is saved, since a server's SYN cookie keeps options there |
 | SYN cookies | One more bit | The client's ACK has timestamps just if its SYN-ACK had. A repeated cookie offers none |
 | Release 0.3 | | They are agreed only once the image has state version 4, when no primary of 0.3 can take over |
 

@@ -261,3 +261,19 @@ No independent check has judged these yet.
 Since 5461d2be nothing launches before each member has the files, and the test asserts that. It then passed 20 of 20.
 
 An independent check, by a model, judged it **weaker** for its first purpose. Its pause now hits a pending service, so it would pass without the `cannot_launch` guard, which still matters under the control daemons of e60a440. It should also assert that no backup is elected.
+
+## The last open losses, and a balance that is not promised
+
+**An independent check, by a model, read these changes.** It took no fix out to see a test fail.
+
+| Test | Verdict |
+|---|---|
+| The simulator's check of last requests, which waits up to 3 s | As strict. It waits only where it would have failed, and a client that has sent a reset never sends that request again. So a lost one still fails, and no time is promised for one. |
+| `a_primary_that_ignores_old_leases_is_caught`, whose bug now lifts two waits | **Weaker by itself.** It no longer shows that drawn seeds notice a missing fence, and they hardly would. `a_holder_that_is_silent_is_waited_out` would pass without one too. The fence rests on `a_holder_with_a_long_lease_is_waited_out`, whose 750 ms exceed any wait for a replay, and on the model `fence`. |
+| Five tests in `ingress` that wait for another round trip | As strict about order and staleness, and the rewritten one has four cases for one. In all five the question goes unanswered, so none shows that an answer to it leaves a stale request stale. |
+| `whichever_blocks_of_a_write_land_*` | Stricter. It still tries every subset, and must now keep a batch that lacks two blocks. |
+| `damage_to_a_synced_batch_is_mended_*` | As strict. The next write must stay torn, and the demand on the synced one is the same. |
+| `a_segment_that_is_kept_back_already_*`, without its stranger | The assertion demanded the bug, and a bare SYN must still pass at once. But **the gateway is a little weaker in a flood** of other segments while it is behind. Those now count as a sixteenth of a packet, so a turn takes up to 4,096 in place of 256, and answers get fewer turns. Memory stays bounded, and one real connection could do this before. It was not measured. |
+| `drains::drain_each_in_turn`, which needs even primaries only if none has moved | As strict about drains: its load, faults and verdicts are the same. **Weaker as a test of placement,** since one handover, even by balance, excuses any spread. That is left to `a_fleet_is_spread_evenly_*`, in `control`. |
+
+The same check changed the echo that `timestamps::*`, in `tcp`, expect, along with [the product](checks-of-timestamps.md#an-echo-that-was-held). Nobody else has judged that.
