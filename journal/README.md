@@ -138,6 +138,9 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Keeping rebuilds out of the way of epochs](rebuild-bandwidth.md). Copies book one budget for each node, and slow down while cores are short.
 - [Which replicas load first](load-order.md). After a reboot, those whose services go on without them leave the disk to those that clients wait for.
 - [Voting from the log](voting-from-the-log.md). A large image loads beside the running replica, the best log's first, and only a loaded replica leads.
+- [Repairs at their budget](repairs-at-budget.md). Disk steps that grow with the backlog, the less busy source, and the link where packets are reordered.
+- [Keeping a copy that was given up](kept-copies.md). For an hour, and only as a source of pages.
+- [Starting a fleet](quick-start.md). Large fills gave way to services that had no clients.
 - [Copies that are saved as they arrive, and that end](saving-copies.md). A copy is the first file of a new chain, and a program that would outrun it is slowed.
 - [Forty machines, and a rack lost](forty-machines.md). A queue of a machine's own making is no slow link, and primaries are evened out at once.
 - [A gateway that falls behind](gateway-backlog.md). Copies of what it has queued keep it behind. One mend was built, and taken out again.
