@@ -69,6 +69,8 @@ pub struct Load<'a> {
     pub alive: bool,
     /// Others stand in for it, and it will soon be either back or down.
     pub is_absent: bool,
+    /// A replica on it has lately failed to catch up, so it is the last choice.
+    pub is_doubted: bool,
     pub draining: bool,
     /// It keeps its replicas, and takes no more.
     pub cordoned: bool,
@@ -94,6 +96,7 @@ impl<'a> Load<'a> {
             rack,
             alive,
             is_absent: false,
+            is_doubted: false,
             draining,
             cordoned: fleet.cordoned.contains(&id) || fleet.maintained.contains_key(&id),
             memory: 0,

@@ -45,6 +45,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             cases.push((Cow::Borrowed(service), health));
         }
     }
+    timers.doubted().for_each(|node| _ = planner.loads.entry(node).and_modify(|load| load.is_doubted = true));
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =

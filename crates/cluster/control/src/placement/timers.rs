@@ -15,6 +15,8 @@ use crate::health::Health;
 
 /// A node that was lost this many times or more waits the longest before it is trusted again.
 const MAX_DOUBLINGS: u32 = 6;
+/// A node that could not keep a replica current is the emptiest afterwards, and would get the next one too.
+const DOUBTED_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
@@ -61,6 +63,8 @@ pub struct Timers {
     looks: u64,
     nodes: BTreeMap<NodeId, NodePeriod>,
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
+    /// When a replica on each live node was last found to have lagged for too long.
+    outlagged_at: BTreeMap<NodeId, Instant>,
     /// Each service's last known primary, which it keeps through an election.
     primaries: BTreeMap<ServiceId, (NodeId, Term)>,
     heirs: BTreeMap<ServiceId, Heir>,
@@ -114,6 +118,7 @@ impl Timers {
             looks: 0,
             nodes,
             lagging_since,
+            outlagged_at: BTreeMap::new(),
             primaries,
             heirs,
             silences,
@@ -192,6 +197,14 @@ impl Timers {
             }
         }
         self.note_silences(&silent);
+        let overdue = self.lagging_since.iter().filter(|(_, since)| now - **since >= self.timeouts.lag);
+        self.outlagged_at.extend(overdue.map(|((_, node), _)| (*node, now)));
+        self.outlagged_at.retain(|_, at| now - *at < DOUBTED_FOR);
+    }
+
+    /// The nodes on which a replica has lately been given up for lagging, as behind a bad link.
+    pub(super) fn doubted(&self) -> impl Iterator<Item = NodeId> {
+        self.outlagged_at.keys().copied()
     }
 
     /// A primary may come and go between two reports. Then only its successor's word tells of it.

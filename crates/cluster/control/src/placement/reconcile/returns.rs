@@ -16,7 +16,8 @@ impl Pass<'_> {
     /// Takes those that it has moved off the list.
     pub(super) fn move_back(&mut self, at_rest: &mut Vec<&mut (Cow<Service>, Health)>) {
         let mut keepers = BTreeMap::<ServiceId, Vec<NodeId>>::new();
-        for load in self.planner.loads.values().filter(|it| it.is_open() && self.timers.has_settled(it.id)) {
+        let loads = self.planner.loads.values().filter(|it| it.is_open() && !it.is_doubted);
+        for load in loads.filter(|it| self.timers.has_settled(it.id)) {
             load.node.kept.keys().for_each(|service| keepers.entry(*service).or_default().push(load.id));
         }
         if keepers.is_empty() {

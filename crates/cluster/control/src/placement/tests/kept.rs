@@ -72,3 +72,22 @@ fn a_node_counts_as_drained_only_once_it_keeps_nothing() {
     world.fleet.nodes.get_mut(&node(1)).unwrap().kept.insert(ServiceId(0), GIB);
     assert_eq!(state(&world), crate::fleet::NodeState::Draining);
 }
+
+#[test]
+fn a_node_whose_replica_never_caught_up_is_the_last_choice_though_it_has_kept_that() {
+    let mut world = World::new(6, 6).with_services(1);
+    let (id, [primary, lost, lagging]) = (ServiceId(0), world.members());
+    while world.members().contains(&lagging) {
+        world.now += Duration::from_secs(1);
+        world.obey();
+        let seats = &mut world.fleet.reports.get_mut(&primary).unwrap().get_mut(&id).unwrap().replica.members;
+        seats.iter_mut().for_each(|seat| seat.current = seat.node != lagging);
+        let decided = world.decide();
+        world.fleet.services.extend(decided.into_iter().map(|service| (id, service)));
+    }
+    world.pass(5);
+    world.fleet.nodes.get_mut(&lagging).unwrap().kept.insert(id, GIB);
+    world.fleet.reports.remove(&lost);
+    world.pass(20);
+    assert!(!world.members().contains(&lost) && !world.members().contains(&lagging));
+}
