@@ -14,6 +14,7 @@ use crate::programs::{Finished, Running, sandbox};
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_root_and_each_of_its_tars_give_the_files_that_linux_shows,
+        a_tar_of_which_only_some_members_would_be_read_is_refused,
         what_a_root_has_besides_is_named_and_an_acl_leaves_no_wider_mode,
         too_many_holes_are_refused_unless_they_only_record_logins
     ]
@@ -60,6 +61,7 @@ fn a_root_and_each_of_its_tars_give_the_files_that_linux_shows() {
         ("posix.tar.xz", "-SJ --acls --xattrs -C old ."),
         ("posix0.0.tar", "-S --format=posix --sparse-version=0.0 -C old ."),
         ("posix0.1.tar", "-S --format=posix --sparse-version=0.1 -C old ."),
+        ("incremental.tar", "-S -g snapshot -C old ."),
         ("beneath.tar", "-S $PWD/old"),
     ];
     tars.iter().for_each(|(name, options)| drop(shell(&folder, &format!("tar -cf {name} {options}"))));
@@ -68,6 +70,21 @@ fn a_root_and_each_of_its_tars_give_the_files_that_linux_shows() {
         let finished = run(&folder, image, &format!("{look}; {gone}"));
         assert!(finished.stderr.contains("these devices: /srv/disk\n"), "{image}: {}", finished.stderr);
         assert_eq!(finished.expect_success(), on_linux, "{image}");
+    }
+}
+
+fn a_tar_of_which_only_some_members_would_be_read_is_refused() {
+    let folder = machine();
+    // With a block to a record, the last two mark the end. The member before them ends in zeros too.
+    shell(
+        &folder,
+        "head -c 2048 /dev/zero > old/etc/zeros; tar -b1 -cf first.tar -C old bin etc/zeros; tar -cf second.tar -C old run
+        head -c -1024 first.tar | gzip -1 > cut.tar.gz; cat first.tar second.tar > both.tar",
+    );
+    run(&folder, "first.tar", "true").expect_success();
+    for (image, cause) in [("cut.tar.gz", "cut off"), ("both.tar", "several archives")] {
+        let Finished { status, stderr, .. } = run(&folder, image, "true");
+        assert!(!status.success() && stderr.contains(cause), "{image}: {stderr}");
     }
 }
 

@@ -165,7 +165,7 @@ fn too_large() -> io::Error {
 }
 
 /// Tells how much is read, and fails if that is too much.
-struct Metered<R, F>(R, F);
+pub(super) struct Metered<R, F>(pub R, pub F);
 
 impl<R: Read, F: Fn(u64) -> Option<()>> Read for Metered<R, F> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
@@ -215,13 +215,20 @@ impl<'a, R: Read> Member<'a, R> {
         })
     }
 
+    /// `tar --listed-incremental` has a kind of its own for them, and old archives only a last slash.
+    pub fn is_folder(&self) -> bool {
+        let kind = self.entry.header().entry_type();
+        kind.is_dir()
+            || kind == EntryType::new(b'D')
+            || kind.is_file() && self.entry.path_bytes().ends_with(b"/")
+    }
+
     /// Devices are left out: the sandbox has its own.
     pub fn read(self, blobs: &BlobStore) -> Result<Option<Addition>, ImageError> {
-        let Self { mut entry, path, sparse } = self;
+        let (is_folder, Self { mut entry, path, sparse }) = (self.is_folder(), self);
         let link = entry.link_name_bytes().unwrap_or_default().into_owned();
         let content = match entry.header().entry_type() {
-            EntryType::Directory => CopiedContent::Directory,
-            EntryType::Regular if entry.path_bytes().ends_with(b"/") => CopiedContent::Directory,
+            _ if is_folder => CopiedContent::Directory,
             EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
             EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
             EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse | EntryType::Fifo => {

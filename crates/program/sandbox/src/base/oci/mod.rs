@@ -37,6 +37,8 @@ pub enum ImageError {
     NotAnImage,
     #[error("the archive is damaged or cut off; fetch it again")]
     CutOff,
+    #[error("it has several archives, one after another: join them with `tar --concatenate`")]
+    Joined,
     #[error("the image lacks {0:?}; fetch it again")]
     Missing(String),
     #[error("it holds several images ({0}): name one, as in PATH:TAG")]

@@ -1,8 +1,9 @@
 //! A tar of a machine's root.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io::{self, BufReader, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -12,7 +13,7 @@ use tar::EntryType;
 
 use super::{Machine, Omission};
 use crate::base::oci::ImageError;
-use crate::base::oci::layer::{Addition, Member, confine};
+use crate::base::oci::layer::{Addition, Member, Metered, confine};
 
 const BLOCK: u64 = 512;
 const LONGEST_HEADER: u64 = 1 << 20;
@@ -31,7 +32,14 @@ impl Machine {
         };
         let mut omitted = BTreeSet::new();
         file.rewind()?;
-        for entry in tar::Archive::new(BufReader::with_capacity(1 << 16, file)).entries()? {
+        // The library takes the end of the file for that of the archive.
+        let has_run_out = Cell::new(false);
+        let watch = |count| {
+            has_run_out.set(count == 0);
+            Some(())
+        };
+        let mut archive = tar::Archive::new(Metered(BufReader::with_capacity(1 << 16, file), watch));
+        for entry in archive.entries()? {
             let mut member = Member::of(entry?)?;
             let kind = member.entry.header().entry_type();
             let Some(path) = inside(&member.path).filter(|_| !kind.is_pax_global_extensions()) else {
@@ -42,7 +50,7 @@ impl Machine {
                 self.omit(Omission::Device, &path);
             }
             if is_device
-                || self.omits_as_transient(&path, kind.is_dir())
+                || self.omits_as_transient(&path, member.is_folder())
                 || !self.takes_holes(&path, member.holes()?)?
             {
                 omitted.insert(path);
@@ -72,7 +80,24 @@ impl Machine {
                 None => self.omit(Omission::Unreadable, &path),
             }
         }
-        Ok(())
+        match () {
+            () if has_run_out.get() => Err(ImageError::CutOff),
+            () if is_another_next(archive.into_inner())? => Err(ImageError::Joined),
+            () => Ok(()),
+        }
+    }
+}
+
+/// For what follows an archive's end.
+fn is_another_next(mut rest: impl Read) -> io::Result<bool> {
+    let mut header = tar::Header::new_old();
+    loop {
+        match rest.read_exact(header.as_mut_bytes()) {
+            Ok(()) if *header.as_bytes() == [0; BLOCK as usize] => {}
+            Ok(()) => return Ok(header.as_gnu().is_some() || header.as_ustar().is_some()),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(false),
+            Err(error) => return Err(error),
+        }
     }
 }
 
