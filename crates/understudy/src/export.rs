@@ -16,6 +16,7 @@ use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
+use crate::run::say_if_staged;
 use crate::system_files::{settle_import, warn_of_lost_files};
 
 const TRIES: usize = 3;
@@ -166,7 +167,8 @@ pub async fn start(
         status.state,
         status.address,
         cell(status.primary),
-        cell(status.backups)
+        cell(&status.backups)
     );
+    say_if_staged(&status);
     Ok(())
 }

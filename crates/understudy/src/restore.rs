@@ -25,6 +25,7 @@ use crate::lineage::{self, Listed};
 use crate::operator::{parse_time, print_json, print_table, with_cluster, with_view};
 use crate::program::scratch_blobs;
 use crate::rewind;
+use crate::run::say_if_staged;
 use crate::system_files::{settle_import, warn_of_lost_files};
 
 const CHECKS_AT_ONCE: usize = 8;
@@ -358,6 +359,7 @@ async fn start(cluster: &Cluster, imports: Vec<Import>, are_backups: bool, blobs
                     "{name} is restored as of {}, and is {} at {}",
                     times[&name], status.state, status.address
                 );
+                say_if_staged(&status);
                 restored.push(name);
             }
             Err(error) => failures.push(error),

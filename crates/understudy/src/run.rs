@@ -7,6 +7,7 @@ use control::client::Launch;
 use control::health::State;
 use control::home::Home;
 use control::size::parse_size;
+use control::status::ServiceStatus;
 use image::BlobStore;
 use sandbox::Signal;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
@@ -174,11 +175,8 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         println!("{name} has already finished: `understudy logs {name}` shows its output");
         return Ok(());
     }
-    if status.staged {
-        println!(
-            "{name} is staged, and takes `cp` and `exec`. `understudy start {name}` takes {address}, and runs it"
-        );
-    } else {
+    say_if_staged(&status);
+    if !status.staged {
         println!(
             "{name} is protected at {address}: primary {}, backups {}",
             cell(status.primary),
@@ -189,6 +187,15 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         .iter()
         .zip(listeners)
         .try_for_each(|(ports, listener)| publish::spawn(home, name, *ports, listener))
+}
+
+/// Its state alone would suggest that it serves.
+pub fn say_if_staged(&ServiceStatus { name, address, staged, .. }: &ServiceStatus) {
+    if staged {
+        println!(
+            "{name} is staged, and takes `cp` and `exec`. `understudy start {name}` takes {address}, and runs it"
+        );
+    }
 }
 
 /// Zero stands for none.
