@@ -27,13 +27,14 @@ const FILLING: &str = r#"
     echo whiteout > srv/.wh.a && echo odd > "$(printf 'srv/caf\351 x')" && mkfifo srv/pipe
     truncate -s 70M srv/holes
     for at in 1 40 41 600 1000 1001 1119; do echo $at | dd of=srv/holes bs=64k seek=$at conv=notrunc status=none; done
+    chown 0:110 var/log && chmod 2775 var/log
     chown 7:7 run/app && echo 2 > run/app/pid && echo stale > proc/1/status && mknod srv/disk b 8 0 && echo no > dev/null
     find . -exec touch -h -d @1000000000 {} +
 "#;
 
 const LOOK: &str =
     "cd srv; busybox stat -c '%n %a %u %g %h %s %Y %F' a ../etc/b .wh.a caf* holes; busybox cat a .wh.a caf*
-    busybox md5sum holes; busybox stat -c '%a %u %F' pipe ../run/app; [ a -ef ../etc/b ]";
+    busybox md5sum holes; busybox stat -c '%a %u %F' pipe ../run/app ../var/log; [ a -ef ../etc/b ]";
 
 fn machine() -> TempDir {
     let folder = TempDir::new().unwrap();

@@ -13,7 +13,7 @@ use crate::call::{Call, require};
 use crate::file::Fd;
 use crate::task::{CapabilitySet, Credentials};
 
-/// Directories that every program finds, whatever its base has, with their permissions.
+/// Directories that every program finds, whatever its base has, with their permissions. A base may widen 755.
 const STANDARD_DIRECTORIES: &[(&str, u32)] = &[
     ("/tmp", 0o1777),
     ("/var/tmp", 0o1777),
@@ -91,7 +91,11 @@ fn furnish(cx: &mut Call) {
         if let Ok(Node::Inode(id)) =
             ensure(cx, path.as_bytes(), Kind::EMPTY_DIRECTORY, permissions, ROOT_USER)
         {
-            cx.kernel.fs.tree.inodes[id].permissions = permissions;
+            // Ubuntu's syslog makes its files in /var/log by its group's right.
+            let own = &mut cx.kernel.fs.tree.inodes[id].permissions;
+            if permissions != 0o755 || *own & permissions != permissions {
+                *own = permissions;
+            }
         }
     }
     for (name, number, _) in DEVICES {
