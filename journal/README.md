@@ -227,6 +227,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The simulator runs the real TCP, queue, primary and reconcile](simulator-on-real-parts.md).
 - [Tests that must hit a moment](tests-that-hit-a-moment.md). They wait for an event in a trace, or stop a process at a named point.
 - [The checks of the fixes for known losses](checks-of-0.4-losses.md). What each found, and what the horizon costs in last requests.
+- [An independent check of kept copies and repairs](checks-of-kept-copies.md). No wrong byte, and base files that outlast their copy.
 - [An independent check of wide mappings](checks-of-wide-mappings.md). No lost write or foreign byte, and why prefork workers carry out aborted writes late.
 - [An independent check of the parity, voting from the log, and changed lines](checks-of-0.4-disks.md). Two damaged blocks in a last batch can lose answers, as in 0.3; all else held.
 - [An independent check of timestamps and the last fixes of losses](checks-of-timestamps.md). A held echo slowed clients, and three adjacent blocks lose what 0.3 kept.
