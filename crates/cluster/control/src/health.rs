@@ -59,9 +59,10 @@ pub struct Report {
 
 /// A full node's reports must fit into one value of etcd's. A field that is left out is read as `None`.
 fn without_nulls<S: serde::Serializer>(report: &model::Report, to: S) -> Result<S::Ok, S::Error> {
+    let has_met_all = report.unmet == model::Unmet::default();
     let mut report = serde_json::to_value(report).map_err(serde::ser::Error::custom)?;
     if let Some(fields) = report.as_object_mut() {
-        fields.retain(|_, it| !it.is_null());
+        fields.retain(|name, it| !(it.is_null() || name == "unmet" && has_met_all));
     }
     report.serialize(to)
 }
