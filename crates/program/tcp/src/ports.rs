@@ -195,7 +195,9 @@ impl Stack {
         }
         let (to, bound) = (peer.ip(), socket.local.ip());
         let stays_here = is_for_many(to) && socket.protocol == Protocol::Udp;
-        let chosen = chosen.map(|it| it.to_canonical()).filter(|it| !it.is_unspecified());
+        // Linux ignores a control message of the other family, so a server may send the same to all its clients.
+        let applies = |it: &IpAddr| !it.is_unspecified() && it.is_ipv4() == to.is_ipv4();
+        let chosen = chosen.map(|it| it.to_canonical()).filter(applies);
         let lacks_link = to.is_ipv6() && !self.owns(LINK_LOCAL.into());
         let own = match chosen {
             Some(chosen) => chosen,

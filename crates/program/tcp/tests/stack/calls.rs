@@ -239,3 +239,15 @@ fn the_link_local_address_takes_connections_and_names_its_multicast() {
     assert_eq!(stack.recv(NOW, member, &mut [0]).unwrap().from, Some(own));
     assert!(!stack.wants_to_transmit());
 }
+
+#[test]
+fn a_source_of_the_other_family_is_ignored() {
+    let stack = &mut new_stack(SERVICE, 1400);
+    let id = stack.open(Protocol::Udp, Family::V6);
+    stack.bind(id, at("[::]:80")).unwrap();
+    for (to, other) in [("[::1]:80", "127.0.0.5:0"), ("[::ffff:127.0.0.1]:80", "[::1]:0")] {
+        let header = tcp::Header { from: Some(at(other).ip()), ..Default::default() };
+        assert_eq!(stack.send_datagram(NOW, id, b"x", Some(at(to)), header), Ok(1));
+        assert_eq!(stack.recv(NOW, id, &mut [0]).unwrap().from, Some(at(to)));
+    }
+}
