@@ -230,6 +230,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [An independent check of kept copies and repairs](checks-of-kept-copies.md). No wrong byte, and base files that outlast their copy.
 - [An independent check of wide mappings](checks-of-wide-mappings.md). No lost write or foreign byte, and why prefork workers carry out aborted writes late.
 - [An independent check of the parity, voting from the log, and changed lines](checks-of-0.4-disks.md). Two damaged blocks in a last batch can lose answers, as in 0.3; all else held.
+- [An independent check of cold copies, merged starts and the whole machine](checks-of-cold-copies-and-the-machine.md). No lost write; filters see clock readings that Linux hides from them.
 - [An independent check of timestamps and the last fixes of losses](checks-of-timestamps.md). A held echo slowed clients, and three adjacent blocks lose what 0.3 kept.
 - [An independent check of moving in, reloads and freeing](checks-of-moving-in.md). No file or signal was lost, and a tar that was cut off passed as whole.
 
