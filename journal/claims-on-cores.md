@@ -1,9 +1,19 @@
 # A core for each round
 
 - **Problem.** Sixteen services of 200 MB on eight cores had a worst p99 of 250 ms, against a target of 25. [Tuning the period](room-for-rounds.md) had gained little.
-- **Choice.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers.
-- **Result.** With about two services to a core, the median turn's p99 falls by 12 to 38%, for up to 2% more CPU. **The target is still missed,** by far while a fill's checkpoints are written.
-  The product's own code has not been measured with sixteen services in a release build.
+- **Tried.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers. The branch `tried/claims-on-cores` has it.
+- **Result: dropped.** In turns within one cluster of a quick build, the median turn's p99 fell by 12 to 38%. Whole runs of release builds showed no gain:
+
+| In turn, on a calm EPYC | Without, 53b658e3 | With, 4dfddc3f |
+|---|---|---|
+| Sixteen, 60 s: worst p99, ms | 471, 275, 839 | 519, 663, 379 |
+| The longest wait | 931, 553, 1,370 | 957, 1,327, 800 |
+| Changes of primary, with no fault | 4, 0, 2 | 2, 6, 4 |
+| Written by the nodes, MB/s | 253, 365, 410 | 328, 403, 395 |
+| Eight of 200 MB, 20 s: worst p99 | 17.9, 16.3, 13.1 | 19.2, 12.0, 14.9 |
+| Cores a service | 0.65, 0.64, 0.65 | 0.66, 0.64, 0.65 |
+
+The compiler's profile was stale in both. The first run without claims printed its figures and then hung for over 45 s, for no known cause. Checkpoints, and not the sharing of cores, make the worst p99 of such a run.
 
 **Method.** Variants took turns of 2.6 s in random order in one running `bench machine`, by the switches and scripts of the branch `tried/switches-for-rounds`.
 *Turn* is the median turn's p99 over all services, and *all* is that of all of a variant's requests. Each row's figures are from one cluster. *EPYC* is a quiet virtual machine with 32 cores, and *Xeon* is four cores of one that was also compiling.

@@ -24,11 +24,6 @@ pub mod rounds {
     pub const WORTH_A_ROUND: u32 = 24;
     /// That lengthens the period only up to this.
     pub const LONGEST_FOR_FEW: Duration = ms(6);
-    /// A round that finds no free core looks again this often, and begins without one after this long.
-    pub const BETWEEN_CLAIMS: Duration = Duration::from_micros(300);
-    pub const LONGEST_FOR_A_CORE: Duration = ms(10);
-    /// With packets further apart than this, a round is shorter than most that it would wait for, and never waits.
-    pub const SHORT_ROUNDS: Duration = ms(1);
     /// A further intake costs about 0.1 ms, and is worth that after a run of this length, for so many requests.
     pub const LONG_RUN: Duration = Duration::from_micros(700);
     pub const SEVERAL_REQUESTS: u32 = 4;
@@ -218,12 +213,12 @@ pub mod sharing {
     pub const LONGEST_DISK_WAIT: Duration = ms(250);
 }
 
-/// A core for a primary to keep to.
+/// A core of its own for a primary.
 pub mod home {
     use super::*;
 
     pub const PERIOD: Duration = ms(500);
-    /// The share of a core that the primary's thread must take. With less its rounds are in nobody's way.
+    /// The share of a core that the primary's thread must take. With less it would only keep a core from a busier one.
     pub const LEAST_WORK: f64 = 0.07;
     /// With this share of the machine idle, an overloaded service leaves its home, and one that has outgrown it gets more.
     pub const BETTER_ELSEWHERE: f64 = 0.15;

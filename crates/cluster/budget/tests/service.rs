@@ -5,8 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use budget::settings::rounds::{
-    BETWEEN_CLAIMS, LEAST_PATIENCE, LONGEST, LONGEST_FOR_A_CORE, LONGEST_FOR_MANY, MOST_PATIENCE, SHORTEST,
-    SILENT, WORTH_SHIPPING,
+    LEAST_PATIENCE, LONGEST, LONGEST_FOR_MANY, MOST_PATIENCE, SHORTEST, SILENT, WORTH_SHIPPING,
 };
 use budget::{Budget, Cut, Group, Open, Plan, Reading, Room};
 use state::Moment;
@@ -292,60 +291,4 @@ fn output_is_cut_even_if_the_host_misses_the_moment_to_take_input() {
     (0..4).for_each(|_| budget.note_cut(Cut::default()));
     let later = budget.plan(late, ANSWERED, WILLING).review_at.unwrap();
     assert!(later <= late + SHORTEST && budget.plan(later, ANSWERED, WILLING).cuts);
-}
-
-/// A budget that has lately had a request this often, and whose next round is due at the time that is returned.
-fn between_rounds(gap: Duration) -> (Budget, Moment) {
-    let (mut budget, mut now) = (Budget::new(Moment(0), None), Moment(0));
-    for number in 0..(250 * MS).div_duration_f64(gap) as u16 {
-        now = now + gap;
-        budget.note_request(now, client(number % 64));
-    }
-    budget.note_cut(Cut { index: 1, began: now, ..Cut::default() });
-    budget.note_commit(now, 1);
-    (budget, now + LONGEST_FOR_MANY)
-}
-
-#[test]
-fn a_round_waits_for_a_core_only_so_long_and_keeps_it_until_its_cut() {
-    let (mut budget, due) = between_rounds(250 * US);
-    let mut now = due;
-    while budget.plan(now, Open::default(), WILLING).claims_core && budget.put_off_round(now) {
-        let plan = budget.plan(now, Open::default(), WILLING);
-        assert!(!plan.takes_input && !plan.keeps_core, "{plan:?}");
-        assert_eq!(plan.review_at, Some(now + BETWEEN_CLAIMS));
-        now = now + BETWEEN_CLAIMS;
-    }
-    assert!((LONGEST_FOR_A_CORE..LONGEST_FOR_A_CORE + BETWEEN_CLAIMS).contains(&(now - due)));
-    assert_eq!(budget.time_put_off(), now - due);
-
-    assert!(budget.plan(now, Open::default(), WILLING).takes_input);
-    budget.note_intake(now);
-    budget.note_request(now, client(0));
-    let plan = budget.plan(now, Open { is_busy: true, ..ANSWERED }, WILLING);
-    assert!(plan.keeps_core && !plan.claims_core, "{plan:?}");
-    budget.note_cut(Cut { index: 2, began: now, ..Cut::default() });
-    assert!(!budget.plan(now, Open::default(), WILLING).keeps_core);
-    assert!(budget.put_off_round(now + LONGEST_FOR_MANY), "the next round may wait as long");
-}
-
-#[test]
-fn output_is_cut_though_no_core_ever_comes_free() {
-    let (mut budget, due) = between_rounds(250 * US);
-    let is_cut = |now: &Moment| {
-        let plan = budget.plan(*now, ANSWERED, WILLING);
-        if plan.takes_input && !(plan.claims_core && budget.put_off_round(*now)) {
-            budget.note_intake(*now);
-        }
-        plan.cuts
-    };
-    let cut_at = (0..10_000).map(|steps| due + STEP * steps).find(is_cut).unwrap();
-    assert!((LONGEST_FOR_A_CORE..LONGEST_FOR_A_CORE + MS).contains(&(cut_at - due)));
-}
-
-#[test]
-fn a_service_with_few_packets_waits_for_no_core() {
-    let (mut budget, due) = between_rounds(2 * MS);
-    assert!(budget.plan(due, Open::default(), WILLING).claims_core && !budget.put_off_round(due));
-    assert!(budget.plan(due, Open::default(), WILLING).takes_input);
 }

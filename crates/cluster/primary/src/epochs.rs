@@ -49,18 +49,11 @@ impl<S: Sandbox> Primary<S> {
         (self.budget.path, self.budget.may_merge) = (path, self.may_merge());
         let mut plan = self.budget.plan(now, open, group);
         let may_cut = self.ingress.may_cut();
-        let is_urgent =
+        plan.takes_input |=
             self.has_input_left || !may_cut || self.ingress.has_input() || replica.awaits_gateways();
-        plan.takes_input |= is_urgent;
-        plan.claims_core &= !is_urgent;
         plan.cuts &= may_cut;
         (self.plan, self.planned_at, self.was_busy) = (plan, now, open.is_busy);
         plan
-    }
-
-    /// After [`Self::prepare_run`]: whether a round is under way, and still needs the core that it has claimed.
-    pub fn keeps_core(&self) -> bool {
-        self.plan.keeps_core
     }
 
     /// Comes just before [`Self::run`]. Says whether the next turn would take the gateways' messages. If not, they

@@ -25,9 +25,6 @@ pub trait Host {
     fn flush(&mut self);
     /// Takes a bounded amount of what the gateways have sent.
     fn receive(&mut self) -> Received;
-    /// Whether the round that is due has a core on which no other runs. That is the primary's until the host proposes
-    /// the epoch, or sleeps while the primary no longer [keeps](Primary::keeps_core) it.
-    fn claim_core(&mut self) -> bool;
     fn path(&self) -> Path;
     /// How often it has sent [`wire::traffic::OutboundBody::Locate`].
     fn searches(&self) -> u64;

@@ -87,7 +87,7 @@ fn cut_if_due(host: &mut impl Host, now: Moment) -> Result<()> {
 
 /// Hands the replica all that the gateways have sent, unless that is to gather for longer.
 fn take_input(host: &mut impl Host) -> Result<()> {
-    if plan(host).is_some_and(|plan| !plan.takes_input || plan.claims_core && must_wait_for_core(host)) {
+    if plan(host).is_some_and(|plan| !plan.takes_input) {
         return Ok(());
     }
     let Received { messages, has_more } = host.receive();
@@ -110,10 +110,6 @@ fn take_input(host: &mut impl Host) -> Result<()> {
     host.act()?;
     host.parts().primary.into_iter().for_each(|it| it.ingress.note_unread(has_more));
     Ok(())
-}
-
-fn must_wait_for_core(host: &mut impl Host) -> bool {
-    !host.claim_core() && host.parts().primary.is_some_and(|it| it.budget.put_off_round(it.planned_at))
 }
 
 fn let_input_in(host: &mut impl Host) -> Result<()> {

@@ -47,10 +47,6 @@ impl Host for Process {
         Received { messages, has_more: self.gateways.readable }
     }
 
-    fn claim_core(&mut self) -> bool {
-        self.sharing.claim_core()
-    }
-
     fn path(&self) -> Path {
         Path {
             round_trip: self.peers.links.round_trip(),
@@ -81,7 +77,6 @@ impl Host for Process {
         }
         self.act()?;
         self.peers.links.flush(Instant::now());
-        self.sharing.release_core();
         Ok(())
     }
 

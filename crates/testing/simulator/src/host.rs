@@ -230,10 +230,6 @@ impl Host for AtWork<'_> {
         Received { messages, has_more: false }
     }
 
-    fn claim_core(&mut self) -> bool {
-        true
-    }
-
     fn path(&self) -> Path {
         Path::default()
     }

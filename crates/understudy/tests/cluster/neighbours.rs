@@ -1,12 +1,10 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::sync::Arc;
 use std::thread;
 
 use control::health::State;
-use hosting::topology::{TOPOLOGY, list_of};
 use lab::dev::{Action, Layout, Machine};
 use lab::load::Plan;
 use rustix::thread::sched_getaffinity;
@@ -102,25 +100,6 @@ fn a_busy_primary_has_a_core_of_its_own_only_while_it_is_busy_and_its_program_ma
     drop(crowd);
     assert_unharmed(load);
     await_value(cores, |cores| *cores == [all].into());
-}
-
-#[test]
-fn a_busy_primary_claims_cores_and_is_served_though_others_hold_them_all() {
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let target = cluster.run_dispatch("jobs", "", "--heap 1M");
-    let open = |core| File::open(format!("{TOPOLOGY}/cpu{core}")).unwrap();
-    let cores = Vec::from_iter(list_of(&sched_getaffinity(None).unwrap()).into_iter().map(open));
-    let is_claimed = |core: &File| core.try_lock().map(|()| core.unlock().unwrap()).is_err();
-
-    let load = cluster.load(&[target], Plan { rate: 4000, ..light_load() });
-    await_flow(&load, 1);
-    await_value(|| cores.iter().any(is_claimed), |is_any_claimed| *is_any_claimed);
-    cores.iter().for_each(|core| core.lock().unwrap());
-    await_flow(&load, 2);
-    cores.iter().for_each(|core| core.unlock().unwrap());
-    await_flow(&load, 1);
-    assert_unharmed(load);
-    await_value(|| cores.iter().any(is_claimed), |is_any_claimed| !is_any_claimed);
 }
 
 /// Throttling changes how its writes are found. `dispatch` aborts if one of its background writes is lost.

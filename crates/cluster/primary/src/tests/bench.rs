@@ -177,10 +177,6 @@ impl Host for Bench {
         Received { messages: Vec::new(), has_more: false }
     }
 
-    fn claim_core(&mut self) -> bool {
-        true
-    }
-
     fn path(&self) -> Path {
         Path::default()
     }

@@ -69,8 +69,6 @@ pub(crate) struct Waits {
     gathering_since: Moment,
     drained_at: Moment,
     conditions: Conditions,
-    /// How long rounds had waited for a core by the end of the last window.
-    put_off: Duration,
     felt: Felt,
     history: History,
 }
@@ -194,9 +192,7 @@ impl<S: Sandbox> Primary<S> {
         if self.ledger.spec.durability == Durability::Disk {
             path.slow_flush = path.slow_flush.max(flush);
         }
-        let put_off = self.budget.time_put_off();
-        let queued = contention.queued + (put_off - std::mem::replace(&mut self.waits.put_off, put_off));
-        self.waits.end_window(now, Contention { queued, ..contention }, path, counted);
+        self.waits.end_window(now, contention, path, counted);
         self.sandbox.take_awaited().into_iter().for_each(|it| self.waits.history.add_look(now, it));
         if let Some(look) = self.waits.requests.draw_awaiting_program(now) {
             self.sandbox.tell(Order::Look(look));

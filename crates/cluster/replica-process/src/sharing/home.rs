@@ -1,4 +1,4 @@
-//! When a primary should keep to one core.
+//! When a primary should keep to one core of its own.
 //!
 //! It and its program run in turn, and Linux moves them about: each start is then cold, and two services wait for one
 //! core while another is idle. A *home* ends both. Only the primary's own thread is bound to it. The program is woken
