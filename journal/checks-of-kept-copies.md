@@ -1,6 +1,6 @@
 # An independent check of kept copies and repairs
 
-By a model that wrote none of it, with a release build of 4b067969, on four cores that a test suite shared. No wrong answer, reset or loss was seen. One promise was too strong.
+By a model that wrote none of it, with a release build of 4ffb9441, on four cores that a test suite shared. No wrong answer, reset or loss was seen. One promise was too strong.
 
 ## What held
 

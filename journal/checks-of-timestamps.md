@@ -35,7 +35,7 @@ No client saw a reset, and no item was forgotten, doubled or out of order. Each 
 A second recorder, with 500 requests a second for each service and a capture, found no broken promise and no early ACK: in seven scenarios with the echo, and five without.
 
 **Aborted and last requests.** Ten scripted cases of frozen gateways, queues, jitter, probes and handovers undid no write and lost no last request.
-Behind a queue of 0.9 s, the longest wait was 3.03 and 2.97 s with the echo, and 2.56 s without. It was 2.50 s before these fixes. The builds with the echo also lacked ee26a4ab.
+Behind a queue of 0.9 s, the longest wait was 3.03 and 2.97 s with the echo, and 2.56 s without. It was 2.50 s before these fixes. The builds with the echo also lacked f925eb88.
 
 ## What the wait for a carrier costs
 

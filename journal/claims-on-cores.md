@@ -4,7 +4,7 @@
 - **Tried.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers. The branch `tried/claims-on-cores` has it.
 - **Result: dropped.** In turns within one cluster of a quick build, the median turn's p99 fell by 12 to 38%. Whole runs of release builds showed no gain:
 
-| In turn, on a calm EPYC | Without, 53b658e3 | With, 4dfddc3f |
+| In turn, on a calm EPYC | Without, 441d8a6d | With, 8b7c1822 |
 |---|---|---|
 | Sixteen, 60 s: worst p99, ms | 471, 275, 839 | 519, 663, 379 |
 | The longest wait | 931, 553, 1,370 | 957, 1,327, 800 |

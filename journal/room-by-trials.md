@@ -9,7 +9,7 @@
 
 These took turns on 32 cores of an AMD EPYC, in builds without link-time optimization or a profile. Four nodes had two cores each, and eight services. They are the longest waits, in s.
 
-| | 2f1c1fe4 | fbe61afb |
+| | 2f1c1fe4 | a1d7a5b6 |
 |---|---|---|
 | `bench uneven --impatient --rate 6000 --duration 6s`: `steal` 30% | 1.23, 1.23, 1.21 | 0.84, 1.25, 1.18 |
 | `steal` 90% | 2.88, 2.87, 3.69 | 1.54, 1.52, 1.34 |
@@ -28,7 +28,7 @@ The rest are from test builds on a guest whose other cores compiled, and each is
 | Three nodes of one core, six at 2,000/s, which two cores barely carry: `steal` 60%, `freeze` 60% | not run | 296, 314 |
 | `steal` 90%, `freeze` 90% | not run | 412, 1,329 |
 | The same nodes at 1,000/s. All cores lose 30% to real-time loops, in bursts of 20 ms on average, for 60 s | 33 handovers, 2 failovers | 2 and 2 |
-| The same for 300 s, on fbe61afb | not run | 5 handovers, and 4 failovers in the first 0.1 s of bursts. **The target is none** |
+| The same for 300 s, on a1d7a5b6 | not run | 5 handovers, and 4 failovers in the first 0.1 s of bursts. **The target is none** |
 | Twenty heavy writers and three light services on those nodes | not run | 2 handovers as the writers began, and none in the next 11 minutes |
 
 In that last run two of the light services fell behind for good. A node of one core has no half to keep heavy programs to, and no move could help.

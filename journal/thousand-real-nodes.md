@@ -31,7 +31,7 @@ But a collapse that outlasts its cause is the product's, and a real fleet with a
 
 ## The second run
 
-At 4b067969, with the same load, from eight machines. It **failed, and worse.** Hosts withheld 0.4 of a server's 3 cores, and tunnels and the like took 0.8. So the servers were 65% busy before the loss, and **we had not gained the room that we meant to.**
+At 4ffb9441, with the same load, from eight machines. It **failed, and worse.** Hosts withheld 0.4 of a server's 3 cores, and tunnels and the like took 0.8. So the servers were 65% busy before the loss, and **we had not gained the room that we meant to.**
 
 **One `apply` of 10,000 never ended.** Placing them is one decision, in which the daemon neither reads etcd nor renews its lease. It had taken 5.4 s in the first run, and now took 17 to 20 s, so each try lost its lease. We don't know whether the processors or the build made that difference.
 Of ten parts of 1,000, begun 4 s apart, eight succeeded. The two others did when they were run again. All were there after 200 s.

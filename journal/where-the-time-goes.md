@@ -8,7 +8,7 @@ Both figures are about 1.8 times a bare model's. A typical request mostly waits 
 **The first section is of separate machines. The others are of one full machine.** That does one machine's work, 8 primaries and 16 backups, but its nodes share cores and a disk, and no packet crosses a wire.
 The second section has its newest runs. All later ones are of d4bf28e, and so is the result above.
 
-## On separate machines, at 4b067969
+## On separate machines, at 4ffb9441
 
 `scripts/fleet report` prints all of this. **The full size, 300 machines at their peak, was not run:** it would take about 5,000 cores. These are three sets of 8 servers with 40 services, and one of 40 with 200.
 Each server is a virtual machine of 8 cores with five primaries and ten backups, under 20,000 requests a second. [Performance](../docs/performance.md#on-separate-machines) describes them, and compares release 0.3.
