@@ -58,7 +58,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
 - [Rounds](rounds.md). Take the input, let the program finish, and cut, as often as the idle cores allow. It traces where a request waits.
 - [A core for each round](claims-on-cores.md). What sixteen services on eight cores wait for, and why claiming a home for one round at a time was dropped.
-- [Booking the disk ahead](disk-turns.md). Why heavy writers had far more than their quarter of it, and what their neighbours gain.
+- [Booking the disk ahead](disk-turns.md). Why heavy writers had far more than their quarter of it, and why a rule that mended that is out again.
 - [A period that follows the room that there is](room-for-rounds.md). It halves with each sixth of the cores that is idle. What a period buys for 2 to 16 services, and why a round is no cheaper.
 - [What a round's fixed cost is made of](cold-rounds.md). The profile behind the missed half core. Fetching code ahead and other scheduling gained too little.
 - [The last milliseconds of a full machine's p99](tail-of-a-full-machine.md). Huge pages on a new machine, and not the large service. Whole runs show no gain.

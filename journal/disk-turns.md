@@ -2,7 +2,7 @@
 
 - **Problem.** Beside twenty programs that each try to dirty 400 MB/s, a service's p99 was 110 to 840 ms, against a target of twice its quiet one.
   `why` put nearly all of that in the commit, with half of the cores idle. Heavy replicas were meant to have a quarter of the disk's time, and the disk took 1,000 to 1,200 MB/s, which is most of what it can.
-- **Choice.** A heavy replica books its turn before a large write, and up to 250 ms ahead. The wait doesn't count as a slow flush.
+- **Tried, and [taken out again](#why-it-is-out).** A heavy replica books its turn before a large write, and up to 250 ms ahead. The wait doesn't count as a slow flush.
 - **Result.** p99 of 6.6 ms, where the old rule had 110. **The writers pay for it:** they dirty 56 MB/s together, and had 195.
 
 ## Why the share was not kept
@@ -36,3 +36,18 @@ Its debug build had p99 of 17.4 ms beside them and 17.6 without, at 2,000 reques
 - While the writers start, and are not yet judged heavy, the neighbour's slowest 1% still wait up to 0.2 s, in its socket. The benchmark measures after that.
 - A heavy service's own commits may each wait 250 ms, where they waited 50.
 - Three nodes on one disk each take a quarter. Pages of files are written without a turn.
+
+## Why it is out
+
+With it, `lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size` waited 3.04 s in a whole run of the tests. Eight copies of that test then ran side by side, on four cores each:
+
+| Build | Runs with a wait of over 1.8 s | The longest, s |
+|---|---|---|
+| With the rule | 3 of 13 | 3.0 |
+| The same, and clients without TCP timestamps | 6 of 9 | 3.0 |
+| The same, and no merging at a start | 2 of 8 | 3.1 |
+| Without the rule | 0 of 24 | 1.4 |
+
+Timestamps and merging were the first guesses, and both were wrong. In the slow runs the only backup took 1.1 to 1.3 s from its copy to the promotion, and otherwise 0.4 s, on a disk that flushes in 50 ms.
+**Inferred, and not traced:** that backup has been paused since its service was heavy. It wakes, hears so, takes its own clients for a light neighbour's, and gives way to itself, with turns of up to 250 ms.
+The rule can return once no replica takes turns while clients wait for it. The branch `unfinished/disk-turns` has it.

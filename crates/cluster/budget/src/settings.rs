@@ -208,9 +208,8 @@ pub mod sharing {
     pub const BELIEVED_FOR: Duration = ms(2000);
     /// The part of the disk's time that heavy replicas have together.
     pub const SHARE_OF_DISK: f64 = 0.25;
-    /// A disk that has hung for a while must not be booked for longer still. This has room for the turns of twenty
-    /// heavy replicas, and leaves their backups current.
-    pub const LONGEST_DISK_WAIT: Duration = ms(250);
+    /// A disk that has hung for a while must not be booked for longer still.
+    pub const LONGEST_DISK_WAIT: Duration = ms(50);
 }
 
 /// A core of its own for a primary.

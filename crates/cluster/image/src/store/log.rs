@@ -128,8 +128,6 @@ pub struct Log {
     latency: Duration,
     /// Of the last two small batches. A larger one counts only if it was quicker.
     least_flushes: [Duration; 2],
-    /// By the last batch. That says nothing of the disk, and a log that took it for a slow one would write more.
-    pub waited_for_turn: Duration,
     next_batch: u64,
     next_file: u64,
     /// Oldest first. The last is being written.
@@ -158,7 +156,6 @@ impl Log {
             rests_on_parity,
             last_was_in_front: false,
             last_guard: 0,
-            waited_for_turn: Duration::ZERO,
             latency: Duration::ZERO,
             least_flushes: [Duration::ZERO; 2],
             next_batch,
@@ -242,12 +239,11 @@ impl Log {
         } else if is_guarded {
             batch.double();
         }
-        self.waited_for_turn = file.await_turn(needed as usize);
         let began = Instant::now();
         let offset = if is_in_front { segment.gap.start } else { segment.gap.end - needed };
         file.save_runs(&batch.runs_from(offset))?;
         let (took, [before, last]) = (began.elapsed(), self.least_flushes);
-        self.round.spent_writing += self.waited_for_turn + took;
+        self.round.spent_writing += took;
         self.least_flushes = if is_small { [last, took] } else { [before, last.min(took)] };
         self.latency = match took {
             took if is_small => took,

@@ -109,8 +109,8 @@ pub struct Mark {
     pub note: Vec<u8>,
 }
 
-/// Books this much of the disk's time for large writes, and says when that begins.
-pub type BookTurn = Arc<dyn Fn(Duration) -> Instant + Send + Sync>;
+/// Is told how long a large write has taken, with its flush, and says when that file may have the next.
+pub type NextTurn = Arc<dyn Fn(Duration) -> Instant + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub struct Options {
@@ -119,7 +119,7 @@ pub struct Options {
     /// Stands in for [`DirectWrites`].
     pub device: Option<Device>,
     /// For a disk that is shared.
-    pub book_turn: Option<BookTurn>,
+    pub next_turn: Option<NextTurn>,
     /// Is called before each read while the store is opened, and may hold that up.
     pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
     /// A checkpoint of so many bytes is left to a [`Loader`], if the log can be read without it.

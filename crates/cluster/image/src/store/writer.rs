@@ -254,7 +254,7 @@ impl Writer {
         if !self.gathered.is_empty() {
             let (began, quick_flushes) = (Instant::now(), std::mem::take(&mut self.quick_flushes));
             let room = self.log.write(&self.gathered)?;
-            let took = began.elapsed().saturating_sub(self.log.waited_for_turn);
+            let took = began.elapsed();
             let lately = took.min(std::mem::replace(&mut self.last_flush, took));
             self.progress.flush_time.store(lately.as_micros() as u64, Ordering::Relaxed);
             self.progress.least_flush.store(self.log.least_flush().as_micros() as u64, Ordering::Relaxed);

@@ -1,8 +1,8 @@
 //! Turns on the machine's disk, for heavy replicas.
 //!
-//! Before each large write one books a multiple of the time that it should take, and waits for that booking to
-//! come up. If it takes longer, it books the rest too. So they write one at a time, and together keep the disk busy
-//! for only a share of the time, however fast it is. A light replica's flush then seldom finds a write ahead of it.
+//! Each books a multiple of the time that its last write took, and makes the next when that booking has
+//! come up. So all of them together keep the disk busy for only a share of the time, however fast it is,
+//! and a light replica's flush seldom finds another write ahead of it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -24,13 +24,13 @@ impl DiskTurns {
         self.are_taken.store(are_taken, Ordering::Relaxed);
     }
 
-    /// When a write of this length may begin.
-    pub fn book(&self, now: Instant, length: Duration) -> Instant {
+    /// When the next write may begin, after one that has just taken this long.
+    pub fn book(&self, now: Instant, took: Duration) -> Instant {
         if !self.are_taken.load(Ordering::Relaxed) {
             return now;
         }
-        let booking = length.div_f64(SHARE_OF_DISK);
-        self.booked_until.update(|booked| booked.clamp(now, now + LONGEST_DISK_WAIT) + booking) - booking
+        let end = |booked: Instant| booked.max(now - took) + took.div_f64(SHARE_OF_DISK);
+        self.booked_until.update(|booked| end(booked).min(now + LONGEST_DISK_WAIT))
     }
 }
 
@@ -46,10 +46,9 @@ mod tests {
         let shared_times = SharedTimes::open(SharedTimes::create().unwrap().as_fd()).unwrap();
         let [first, second, light] = [(); 3].map(|()| DiskTurns::new(shared_times.disk_booked_until()));
         [&first, &second].into_iter().for_each(|heavy| heavy.set_taken(true));
-        let (now, length) = (Instant::now(), Duration::from_millis(1));
-        let waits = [&first, &second, &light, &first].map(|writer| writer.book(now, length) - now);
-        assert_eq!(waits, [Duration::ZERO, 4 * length, Duration::ZERO, 8 * length]);
-        first.book(now, 1000 * length);
-        assert_eq!(second.book(now, length), now + LONGEST_DISK_WAIT);
+        let (now, took) = (Instant::now(), Duration::from_millis(1));
+        let waits = [&first, &second, &light].map(|writer| writer.book(now, took) - now);
+        assert_eq!(waits, [3 * took, 7 * took, Duration::ZERO]);
+        assert_eq!(first.book(now, 1000 * took), now + LONGEST_DISK_WAIT);
     }
 }
