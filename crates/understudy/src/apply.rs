@@ -54,12 +54,12 @@ pub struct Arguments {
     json: bool,
     /// Let it end running programs, which lose their memory and connections
     // Lets a new command, variable or file take effect. Off because one slip in the file could end every
-    // program. Turn it on once --dry-run shows what you meant. See journal/rollouts.md.
+    // program. Turn it on once --dry-run shows what you meant. See journal/decisions/rollouts.md.
     #[arg(long)]
     allow_restart: bool,
     /// Give each service without an image the system files that its primary's machine has now
     // Brings in patches and new packages. Off because it restarts the program on other libraries. Turn it on
-    // after the nodes were patched. See journal/one-tree.md.
+    // after the nodes were patched. See journal/decisions/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     #[command(flatten)]

@@ -21,7 +21,7 @@ pub struct Arguments {
     daemon: DaemonOptions,
     /// Encrypt with the passphrase or random bytes in this file. A folder has one key, or none, from its first start on
     // Keeps the programs' secrets from whoever gets the disk. Off because a lost key loses all history. Turn it on if you
-    // have a safe place for the key. See journal/archive.md.
+    // have a safe place for the key. See journal/decisions/archive.md.
     #[arg(long, value_name = "FILE", env = "UNDERSTUDY_ARCHIVE_KEY", hide_env_values = true)]
     key: Option<PathBuf>,
 }

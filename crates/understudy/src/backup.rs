@@ -52,7 +52,7 @@ pub struct Arguments {
     to: PathBuf,
     /// Encrypt with the passphrase or random bytes in this file. Nothing can be restored without it
     // Keeps the programs' secrets from whoever can read the folder. Off because a lost key loses every backup.
-    // Turn it on if you have a safe place for the key. See journal/backups.md.
+    // Turn it on if you have a safe place for the key. See journal/decisions/backups.md.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// Go on until interrupted, and begin again this often

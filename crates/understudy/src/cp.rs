@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Leave the copies to their owners' numbers
     // Keeps who may use each file; there is nothing to measure. Off because a number may mean another account
     // on the other side. Turn it on for a tree with several owners whose numbers agree. See
-    // journal/defaults.md.
+    // journal/decisions/defaults.md.
     #[arg(long, short = 'a', visible_alias = "archive")]
     keep_owners: bool,
     /// Replace a service's files though they are open for writing, or only a part of the program's data

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// If this member's disk is empty, have the other members forget its earlier life and take it in anew
     // Brings back a member that has lost its disk; how long that takes was not measured. Off because a new
     // cluster's disks are empty too, and it would wait for a majority that has yet to form. Turn it on for
-    // one start after such a loss. See journal/defaults.md.
+    // one start after such a loss. See journal/decisions/defaults.md.
     #[arg(long)]
     rejoin: bool,
     /// More flags for etcd

@@ -52,7 +52,7 @@ pub struct ImportArguments {
     address: Option<Ipv4Addr>,
     /// Go on with the system files that this cluster's machines have now, but for those that the program has opened
     // Lets a service go on where its system files are missing. Off because the program may then mix old and
-    // new libraries. Turn it on if the command is refused for such a file. See journal/one-tree.md.
+    // new libraries. Turn it on if the command is refused for such a file. See journal/decisions/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     #[command(flatten)]

@@ -32,7 +32,7 @@ enum Machine {
         /// One that only the nodes remember, since etcd was lost
         // Ends the wait of `run` and of rallies for a gateway that etcd has lost; there is nothing to
         // measure. Off because a mistyped name should be refused, and a gateway that lives is a witness. Turn
-        // it on if that one is gone for good. See journal/bug-old-list-of-gateways.md.
+        // it on if that one is gone for good. See journal/bugs/old-list-of-gateways.md.
         #[arg(long)]
         unlisted: bool,
     },

@@ -31,13 +31,13 @@ pub struct Arguments {
     /// The networks of the clients that route through this gateway [default: all]
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only
     // the operator knows the routes. Set it if this gateway reaches only some clients. See
-    // journal/defaults.md.
+    // journal/decisions/defaults.md.
     #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
     clients: Option<Vec<Ipv4Net>>,
     /// Serve only the clients on this machine
     // Its clients then need no router or shared gateway, and are told apart from others with the same
     // address; speed was not measured. Off because it serves no other machine. Turn it on for a gateway on a
-    // client's own machine. See journal/one-address.md.
+    // client's own machine. See journal/decisions/one-address.md.
     #[arg(long, conflicts_with = "clients")]
     local: bool,
     /// The realm of its clients, if their addresses mean other machines at some other gateways
@@ -45,7 +45,7 @@ pub struct Arguments {
     realm: Option<model::RealmName>,
     /// No two clients' machines have one address, among all gateways that are told so
     // A gateway for other machines needs this or a realm. Neither is the default, because a gateway can't tell which
-    // is true, and either guess harms clients. See journal/required-realms.md.
+    // is true, and either guess harms clients. See journal/decisions/required-realms.md.
     #[arg(long, conflicts_with = "realm")]
     unique_clients: bool,
     /// Whether routers send each block of four addresses through one gateway, with the others standing by [default: on]
@@ -61,7 +61,7 @@ pub struct Arguments {
     /// Move every packet by itself, so that a capture shows each just as the service made it
     // Lets the campaign's checker find each captured packet in an epoch. Off because offloads are faster:
     // with them and the changes beside them, one connection went from 70-78 to 132-135 MB/s. This flag alone
-    // was not measured. Turn it on only for such a capture. See journal/trains.md.
+    // was not measured. Turn it on only for such a capture. See journal/decisions/trains.md.
     #[arg(long)]
     no_offloads: bool,
     /// Whether to use AF_XDP where it works. `tcpdump` on this machine misses those packets [default: on, but for --no-offloads]

@@ -12,7 +12,7 @@ pub struct HealthArguments {
     /// Check it with tcp:PORT[,send=TEXT,expect=TEXT] or http:PORT/PATH. `none` checks nothing, and `default` goes back
     /// to the image's HEALTHCHECK, or to watching that it listens and reads
     // Notices a wrong answer, and a hang while no client is there. Off because only the operator knows a request
-    // that does no harm. Set it whenever you do. See journal/health.md.
+    // that does no harm. Set it whenever you do. See journal/decisions/health.md.
     #[arg(long, value_name = "CHECK", value_parser = parse_check)]
     health: Option<Choice>,
     /// Check it with a shell command, which runs beside the program and must exit with 0
@@ -32,7 +32,7 @@ pub struct HealthArguments {
     health_start_period: Option<Duration>,
     /// What to do when it is unhealthy: report, or restart, which loses its memory [default: report]
     // Brings back a hung program with no operator. Off because a restart destroys what was only in memory, and the
-    // evidence. Turn it on for a program that recovers from its files. See journal/health.md.
+    // evidence. Turn it on for a program that recovers from its files. See journal/decisions/health.md.
     #[arg(long, value_name = "ACTION")]
     on_unhealthy: Option<OnUnhealthy>,
 }

@@ -27,7 +27,7 @@ pub struct Arguments {
     service_network: Ipv4Net,
     /// The longest IP packet that the machines' network carries [default: what their routes say]
     // Keeps a network usable that drops longer packets without a word. Off because full packets then travel as two, and
-    // routes usually know. Set it if `doctor` or `gateways` says so. See journal/small-mtu.md.
+    // routes usually know. Set it if `doctor` or `gateways` says so. See journal/decisions/small-mtu.md.
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(i64::from(LEAST_MTU)..))]
     mtu: Option<u16>,
 }

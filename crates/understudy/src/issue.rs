@@ -38,7 +38,7 @@ pub struct Holder {
     /// The networks that a gateway delivers to, besides its own machine; with none, only that [default: all]
     // Writes `clients` into the gateway's settings. Output for other networks is then left to other gateways;
     // the gain was not measured. Off because only the operator knows the routes. Set it if this gateway
-    // reaches only some clients. See journal/defaults.md.
+    // reaches only some clients. See journal/decisions/defaults.md.
     #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
     clients: Option<Vec<ipnet::Ipv4Net>>,
     /// The realm of a gateway's clients, if their addresses mean other machines at some other gateways

@@ -36,7 +36,8 @@ pub struct Arguments {
     rebuild_rate: Option<u64>,
     /// Write the logs of the services here to this machine's journal, or to the one at that socket
     // Keeps more than a service's last 8 MiB, where shippers find it. Off because each line is then stored once for
-    // each replica, and shown to whoever may read the journal. Turn it on if logs are collected. See journal/seeing.md.
+    // each replica, and shown to whoever may read the journal. Turn it on if logs are collected. See
+    // journal/decisions/seeing.md.
     #[arg(long, value_name = "journald[:SOCKET]")]
     service_logs: Option<String>,
     /// How long to keep a base file that no replica here uses [default: 10m]
@@ -44,12 +45,12 @@ pub struct Arguments {
     blob_grace: Option<Duration>,
     /// Leave a file or folder out of the system files that new services see, and that the node copies; repeatable
     // Saves the room and the time of copying it, as for 500 GB of data under /opt. Off because only the operator
-    // knows what no program needs. See journal/one-tree.md.
+    // knows what no program needs. See journal/decisions/one-tree.md.
     #[arg(long, value_name = "PATH", value_parser = parse_hidden)]
     hide_path: Vec<PathBuf>,
     /// Keep the copies of system files in this folder, with the other nodes of this machine
     // Many nodes then copy a machine's files once. Off because unused files are kept for a day, and a wiped node
-    // keeps them. Only local clusters turn it on. See journal/one-tree.md.
+    // keeps them. Only local clusters turn it on. See journal/decisions/one-tree.md.
     #[arg(long, hide = true)]
     shared_system_files: Option<PathBuf>,
     /// For tests: take the system files from this folder, and not from /
@@ -57,23 +58,23 @@ pub struct Arguments {
     system_root: PathBuf,
     /// Offer no service these CPU features, as when machines that lack them are to join
     // Lets services move to older machines later. Off because programs lose those instructions for life; what
-    // that costs was not measured. Set it before such machines join. See journal/ordinary-programs.md.
+    // that costs was not measured. Set it before such machines join. See journal/decisions/ordinary-programs.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     hide_cpu_features: Vec<String>,
     /// Let every replica call modify_ldt, for a program that uses it without --sysctl kernel.modify_ldt=1
     // Such a program then goes on with no restart. Off because it widens the jail of every service. Turn it on for
-    // one that release 0.2 began, or whose root has set the sysctl. See journal/bug-reloaded-selector.md.
+    // one that release 0.2 began, or whose root has set the sysctl. See journal/bugs/reloaded-selector.md.
     #[arg(long)]
     allow_modify_ldt: bool,
     /// For tests: run `understudy-lab-replica`, whose disk takes its faults from this file
     // Lets a test lose unsynced writes, and fill, slow or break the disk; its cost was not measured. Off
     // because the disk then loses data on purpose. Only local clusters turn it on. See
-    // journal/second-executable.md.
+    // journal/decisions/second-executable.md.
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
     /// For tests: record what each replica receives, saves and releases, in this folder of the node's home
     // Lets the campaign check each release against what the backups had. Off because it writes for every
-    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/campaign.md.
+    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/decisions/campaign.md.
     #[arg(long, hide = true)]
     commit_traces: Option<PathBuf>,
 }

@@ -21,7 +21,7 @@ pub struct Trust {
     /// it, its copy is an old one
     // Gets a last copy out while the control plane is down; there is no figure to measure. Off because one node
     // can't show that the service is still there. Turn it on if you know that the others are gone for good.
-    // See journal/bug-former-nodes-word.md.
+    // See journal/bugs/former-nodes-word.md.
     #[arg(long, value_name = "NODE")]
     trust: Option<NodeId>,
 }

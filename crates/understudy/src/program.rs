@@ -32,7 +32,7 @@ pub struct ProgramOptions {
     /// Leave the copies to their owners' numbers, and not to the program's user
     // Keeps who may use each file; there is nothing to measure. Off because the program's user could not
     // write what the operator owns. Turn it on for a tree with several owners whose numbers the program
-    // knows. See journal/defaults.md.
+    // knows. See journal/decisions/defaults.md.
     #[arg(long, requires = "copy")]
     keep_owners: bool,
     /// Who the program starts as [default: root, or the image's user]
@@ -52,7 +52,7 @@ pub struct ProgramOptions {
     stop_signal: Option<Signal>,
     /// Its standard input: null, which ends at once, or open [default: null for a new service, and open for `sandbox`]
     // `open` keeps alive an old server that quits at the end of its console's input; there is nothing to measure. Off
-    // because a start script that reads its input then hangs. See journal/whole-machine.md.
+    // because a start script that reads its input then hangs. See journal/decisions/whole-machine.md.
     #[arg(long, value_name = "null|open")]
     stdin: Option<Stdin>,
     /// The name of the program's machine [default: the service's name]
@@ -74,19 +74,19 @@ pub struct ProgramOptions {
     /// fraction such as 0.5 [default: it sees 4]
     // As a limit, it keeps a program that only computes from its neighbours' cores; that gain was not
     // measured. Off because it also holds a program back while cores are idle. Set it for such a program. See
-    // journal/fair-shares.md.
+    // journal/decisions/fair-shares.md.
     #[arg(long = "cpus", value_name = "CORES", value_parser = parse_millicores)]
     pub millicores: Option<u32>,
     /// Never turn the program's busy system calls into jumps: slower, but its code stays exactly as it is
     // A program that reads its own code or gs base then sees what it expects. Off because a null call takes
     // 2.4 µs with it, and 0.33 without. Turn it on for such a program, or to rule patches out of a failure.
-    // See journal/kernel-in-place.md and journal/earlier-figures.md.
+    // See journal/decisions/kernel-in-place.md and journal/runs/earlier-figures.md.
     #[arg(long)]
     no_patching: bool,
     /// Hide every processor feature but these, named as in /proc/cpuinfo. `ia32` alone keeps to nodes that run 32-bit programs
     // Lets the service use machines that have only these. Off because the program loses the other
     // instructions for life; what that costs was not measured. Set it in a mixed fleet whose smaller kind
-    // stands idle. See journal/ordinary-programs.md.
+    // stands idle. See journal/decisions/ordinary-programs.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     cpu_features: Option<Vec<String>>,
     /// The program and its arguments

@@ -20,7 +20,7 @@ pub struct Arguments {
     /// Take this node's word alone; repeatable
     // Reclaims a service whose latest record only one node has; there is nothing to measure. Off because one
     // node may lie, or keep a service that was removed. Name a node that you trust, if no second one can come
-    // back. See journal/bug-impostor-node.md.
+    // back. See journal/bugs/impostor-node.md.
     #[arg(long, value_name = "NODE")]
     trust: Vec<NodeId>,
     /// Settle a conflict: keep the service with this id, and delete all others with its name or address; repeatable

@@ -41,26 +41,27 @@ pub struct Arguments {
     name: Option<ServiceName>,
     /// List every service that holds, or with --trust-disks, have each go on
     // Saves a command for each service after a fault of the whole site; there is nothing to measure. A loss is
-    // accepted for one service at a time. See journal/successors.md.
+    // accepted for one service at a time. See journal/decisions/successors.md.
     #[arg(long, conflicts_with_all = ["name", "accept_loss"])]
     all: bool,
     /// Go on from the best copy. Answers given after it are forgotten, and all connections are reset
     // Ends a hold that nothing else can; how long it takes was not measured. Off because it gives up answers
     // and connections. Turn it on only if the missing copies will not return. See
-    // journal/successors.md.
+    // journal/decisions/successors.md.
     #[arg(long)]
     accept_loss: bool,
     /// Go on from two copies without the third, and keep all connections. If either disk was rolled back, as
     /// from a snapshot, answered updates are lost and no client is told
     // Ends a hold for which the gateways can't vouch, with no reset; how long it takes was not measured. Off
     // because an old disk looks like a sound one. Turn it on only if you know that neither was rolled back.
-    // See journal/bug-reboot-beside-a-dead-machine.md.
+    // See journal/bugs/reboot-beside-a-dead-machine.md.
     #[arg(long, conflicts_with = "accept_loss")]
     trust_disks: bool,
     /// For a service with `--durability memory` that synced after all gateways had stopped, as in an upgrade: go on
     /// from its three disks, and keep all connections. If it did not, answered updates are lost and no client is told
     // Lets such a service survive a planned restart of all its machines, for about a second more of pause. Off because
-    // its disks can't show that they have everything. Turn it on only after those steps. See journal/upgrades.md.
+    // its disks can't show that they have everything. Turn it on only after those steps. See
+    // journal/decisions/upgrades.md.
     #[arg(long, conflicts_with_all = ["accept_loss", "trust_disks"])]
     synced: bool,
 }

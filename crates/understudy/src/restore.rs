@@ -70,17 +70,17 @@ pub struct Arguments {
     cluster: Option<ClusterId>,
     /// Restore another cluster's services, at their addresses. Say so only if that site is off, or no client reaches both
     // Brings a lost site's services back. Off because nothing here can stop the other site, and both would answer. Turn
-    // it on once you have. See journal/bug-drill-prunes-backups.md.
+    // it on once you have. See journal/bugs/drill-prunes-backups.md.
     #[arg(long)]
     site_is_off: bool,
     /// Replace services that exist. All that they have answered since their backups is forgotten, and connections are reset
     // Goes back in place, with no moment at which the name or address is free. Off because it gives up answers. Turn it
-    // on if the present state is spoiled or lost. See journal/backups.md.
+    // on if the present state is spoiled or lost. See journal/decisions/backups.md.
     #[arg(long)]
     accept_loss: bool,
     /// Go on with the system files that this cluster's machines have now, but for those that a program has opened
     // Lets a service go on where its system files are missing. Off because the program may then mix old and
-    // new libraries. Turn it on if the command is refused for such a file. See journal/one-tree.md.
+    // new libraries. Turn it on if the command is refused for such a file. See journal/decisions/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     /// Print the spans that the archive has, or the time of each backup, and change nothing

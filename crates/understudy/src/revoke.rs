@@ -22,7 +22,7 @@ pub struct Arguments {
     name: String,
     /// Revoke a node although it holds replicas. They are lost, as if its machine had died
     // Shuts a node out with no wait for a drain; the time saved was not measured. Off because its services
-    // lose a copy until that is rebuilt. Turn it on if its key is stolen. See journal/defaults.md.
+    // lose a copy until that is rebuilt. Turn it on if its key is stolen. See journal/decisions/defaults.md.
     #[arg(long)]
     force: bool,
 }

@@ -26,7 +26,7 @@ pub struct Arguments {
     names: Vec<ServiceName>,
     /// Kill their programs at once
     // Saves the grace, 10 s at most by default; it was not measured. Off because the program can't take leave
-    // of its clients. Turn it on if nobody uses the service. See journal/defaults.md.
+    // of its clients. Turn it on if nobody uses the service. See journal/decisions/defaults.md.
     #[arg(long, short, conflicts_with = "grace")]
     force: bool,
     #[command(flatten)]

@@ -30,7 +30,8 @@ pub struct RouteArguments {
     via: Vec<Address>,
     /// Also route every network that the gateways name
     // Spares a restart after each `network add`; there is nothing to measure. Off because a gateway could then draw
-    // any of this machine's traffic. Turn it on if you trust them as you would a router. See journal/routing.md.
+    // any of this machine's traffic. Turn it on if you trust them as you would a router. See
+    // journal/decisions/routing.md.
     #[arg(long)]
     follow: bool,
     /// Between checks. A gateway that misses five is left out [default: 25ms]
@@ -56,7 +57,7 @@ pub struct AnnounceArguments {
     bfd_interval: Duration,
     /// A file with the sessions' password, for TCP MD5 signatures
     // Keeps others on the link from forging a session. Off because the routers need the same password. Turn
-    // it on if they have one. See journal/defaults.md.
+    // it on if they have one. See journal/decisions/defaults.md.
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
 }

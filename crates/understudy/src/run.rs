@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Forward a port on 127.0.0.1 to the service, for trying things by hand; repeatable
     // Lets a client with no route reach the service; its cost was not measured. Off because the forwarder is
     // one unprotected process, open to all on this machine. Use it only for trials. See
-    // journal/second-executable.md.
+    // journal/decisions/second-executable.md.
     #[arg(long, short, value_name = "[LOCAL_PORT:]PORT")]
     publish: Vec<Ports>,
     #[command(flatten)]
@@ -42,13 +42,13 @@ pub struct ServiceOptions {
     /// Fix the length of an epoch, such as 25ms; without it, epochs adapt
     // Saves CPU and bandwidth: at 25 ms Redis took 0.70 cores and 1.9 MB/s, against 1.20 and 3.6. Off because
     // its p99 was then 28.6 ms, against 2.2. Set it where latency matters less, or to compare with the
-    // baseline. See journal/epochs.md and journal/earlier-figures.md.
+    // baseline. See journal/decisions/epochs.md and journal/runs/earlier-figures.md.
     #[arg(long, value_name = "DURATION", value_parser = parse_epoch)]
     epoch: Option<Duration>,
     /// Where an epoch must be before its output is released: in two machines' `memory`, or on their `disk`
     // `memory` saves about 0.3 ms at p50, and 0.3 of a core. It is off because a power cut of two machines
     // can then cost answers and connections. Choose it on disks that others keep busy, if that loss is
-    // bearable. See journal/default-durability.md.
+    // bearable. See journal/decisions/default-durability.md.
     #[arg(long, default_value_t)]
     durability: Durability,
     /// The service's address, in the cluster's service network or an added one [default: the next that is free]
@@ -72,7 +72,7 @@ pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
     // run has lost the memory and connections, which should not pass unnoticed. Turn it on for a program that
-    // recovers from its files. See journal/defaults.md.
+    // recovers from its files. See journal/decisions/defaults.md.
     #[arg(long, value_name = "POLICY")]
     restart: Option<RestartPolicy>,
     /// It is meant to finish: an exit with 0 fails no update or rollout. --job=false takes that back
@@ -81,23 +81,23 @@ pub struct Policies {
     /// Let it connect only to these, such as 192.0.2.7:5432, 10.1.0.0/16, any:443 or none; repeatable
     /// [default: anywhere but to the cluster's own daemons]
     // Keeps a program that is taken over from the rest of the network; its cost was not measured. Off because
-    // only the operator knows what the program calls. Set it whenever you do. See journal/egress.md.
+    // only the operator knows what the program calls. Set it whenever you do. See journal/decisions/egress.md.
     #[arg(long, value_name = "NETWORK[:PORT]", value_delimiter = ',')]
     connect_to: Vec<wire::Destination>,
     /// On how many machines to keep it: 3 survive the loss of any one, and 5 of any two [default: 3]
     // Five cost two more copies, and twice the primary's traffic. Choose them for the few services that must
-    // outlast a second failure. See journal/five-replicas.md.
+    // outlast a second failure. See journal/decisions/five-replicas.md.
     #[arg(long, value_name = "3|5")]
     replicas: Option<model::Replicas>,
     /// Set this much memory aside for each replica; without it, placement goes by measured use
     // Keeps room for a program that has yet to grow; the gain was not measured. Off because room that is
     // never used is lost to other services. Set it for one that starts small and grows large. See
-    // journal/defaults.md.
+    // journal/decisions/defaults.md.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
     /// Have the archive keep this much of its history, such as 24h, for `restore --at`; or none [default: none]
     // Lets it go back to any moment, within 10 s. Off because it needs an archive with room for about 3 GB an hour at
-    // peak. Turn it on for any service whose state is in its memory. See journal/archive.md.
+    // peak. Turn it on for any service whose state is in its memory. See journal/decisions/archive.md.
     #[arg(long, value_name = "DURATION", value_parser = parse_archive)]
     archive: Option<Duration>,
     /// Run this line of shell at each stop, restart and update, before the stop signal; or none [default: none]

@@ -48,12 +48,12 @@ pub struct Arguments {
     undo: bool,
     /// Let it end a running program, which loses its memory and connections
     // Lets a new command, variable or file take effect. Off because nothing brings a program's memory back after a
-    // slip. See journal/named-releases.md.
+    // slip. See journal/decisions/named-releases.md.
     #[arg(long)]
     allow_restart: bool,
     /// Give it the system files that its primary's machine has now, with their patches
     // Brings in patches and new packages. Off because it restarts the program on other libraries. Turn it on
-    // after the nodes were patched. See journal/one-tree.md.
+    // after the nodes were patched. See journal/decisions/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     /// Take a variable out of the environment

@@ -1,4 +1,4 @@
-//! Every number that decides how fast a service may change. `journal/budget.md` has the measurements.
+//! Every number that decides how fast a service may change. `journal/decisions/budget.md` has the measurements.
 
 use std::time::Duration;
 
@@ -101,7 +101,7 @@ pub mod window {
     pub const FLUSH_STEP: Duration = ms(25);
 }
 
-/// Letting the changes of a program that is starting merge. `journal/cold-compilers.md` has the measurements.
+/// Letting the changes of a program that is starting merge. `journal/decisions/cold-compilers.md` has the measurements.
 pub mod merging {
     use super::*;
 

@@ -120,7 +120,7 @@ pub struct MachineConfig {
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only
     // the operator knows the routes. Set it if this gateway reaches only some clients. See
-    // journal/defaults.md.
+    // journal/decisions/defaults.md.
     pub clients: Option<Vec<Ipv4Net>>,
     /// The realm of those clients, in which an address means one machine.
     pub realm: Option<model::RealmName>,

@@ -1,4 +1,4 @@
-//! Every number that decides who has failed. `journal/one-detector.md` has the reasons and measurements.
+//! Every number that decides who has failed. `journal/decisions/one-detector.md` has the reasons and measurements.
 
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ pub mod pulses {
     pub const GRACE_IF_STEADY: Duration = ms(15);
 }
 
-/// When a primary leaves a machine that lacks cores. `journal/moving-by-waits.md` has the measurements.
+/// When a primary leaves a machine that lacks cores. `journal/decisions/moving-by-waits.md` has the measurements.
 pub mod moves {
     use std::ops::Range;
 

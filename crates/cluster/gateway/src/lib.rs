@@ -1,7 +1,7 @@
 //! Forwards packets between clients and primaries, and fences old primaries.
 //!
 //! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to the clients, by AF_XDP or a TUN device, and to the tunnel.
-//! All that it needs after a restart is its table. `docs/replication.md` explains the fence.
+//! All that it needs after a restart is its table. `docs/internals/replication.md` explains the fence.
 
 #![forbid(unsafe_code)]
 

@@ -37,12 +37,12 @@ pub struct Config {
     pub journal: Option<PathBuf>,
     /// A folder in which each replica keeps a [`trace`](crate::trace).
     // Lets the campaign check each release against what the backups had. Off because it writes for every
-    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/campaign.md.
+    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/decisions/campaign.md.
     pub commit_traces: Option<PathBuf>,
     /// Has the lab's replicas run, on the crate `faulty-disk`, whose faults this file switches.
     // Lets a test lose unsynced writes, and fill, slow or break the disk; its cost was not measured. Off
     // because the disk then loses data on purpose. Only local clusters turn it on. See
-    // journal/second-executable.md.
+    // journal/decisions/second-executable.md.
     pub disk_faults: Option<PathBuf>,
     /// Whether every replica's jail allows `modify_ldt`, and not only those of services that ask for it.
     pub allows_modify_ldt: bool,

@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 /// Filters all but the audit log.
 // `debug` and `trace` tell of more than events, and lift the limit on a replica's lines. They are off because
 // a replica could then fill the log; their cost was not measured. Turn them on while you follow a fault. See
-// journal/bug-shared-log.md.
+// journal/bugs/shared-log.md.
 const FILTER: &str = "UNDERSTUDY_LOG";
 
 pub struct LogStyle {

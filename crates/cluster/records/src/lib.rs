@@ -2,7 +2,7 @@
 //!
 //! A control daemon signs a [`Record`], and anyone may pass it on. Control, nodes, gateways and commands all judge
 //! it by [`merge`], most of them through a [`Table`]. Nothing follows from silence: a step that needs others waits
-//! until they have saved the very record, which [`Acknowledgements`] tells. See `docs/records.md`.
+//! until they have saved the very record, which [`Acknowledgements`] tells. See `docs/internals/records.md`.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,7 @@
 //! One member of a service's group: quorum, output commit and resync, with no I/O.
 //!
 //! A [`Replica`] takes [`Input`]s and the time, and gives [`Action`]s. Its host owns the sockets, the disk,
-//! the image and the program. `docs/replication.md` has the protocol, and why it is safe.
+//! the image and the program. `docs/internals/replication.md` has the protocol, and why it is safe.
 //!
 //! | to see how | read |
 //! |---|---|

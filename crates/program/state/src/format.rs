@@ -222,7 +222,7 @@ fn known() -> &'static [Format] {
 /// A test build plays a later release if `UNDERSTUDY_RELEASES_AHEAD` says how much later. These are the
 /// versions that it then knows, where `future` is the newest real one and the next two.
 // Lets the upgrade tests run two releases from one build; there is nothing to measure. Off because the later
-// release only scrambles its records and messages. Only those tests should use it. See journal/upgrades.md.
+// release only scrambles its records and messages. Only those tests should use it. See journal/decisions/upgrades.md.
 #[cfg(feature = "rehearsal")]
 pub fn rehearsed<T>(real: &'static [T], future: &'static [T; 3]) -> &'static [T] {
     match std::env::var("UNDERSTUDY_RELEASES_AHEAD").as_deref() {

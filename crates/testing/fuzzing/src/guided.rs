@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|_input: &[u8]| {});
 /// `FUZZ_COMMAND` is libFuzzer's command line, one word to a line. It ends with the corpus's folder.
 // Lets libFuzzer steer by coverage: seven fuzzers, a quarter of an hour each, found one bug. Off because it
 // needs a build with special flags, and time. Run `scripts/fuzz` after a change to a parser. See
-// journal/fuzzing.md.
+// journal/decisions/fuzzing.md.
 pub(crate) fn run_if_asked(examples: &[Vec<u8>], mut target: Target) {
     let Ok(command) = std::env::var("FUZZ_COMMAND") else { return };
     if let Some(corpus) = command.lines().last().map(Path::new).filter(|it| it.is_dir()) {

@@ -2,7 +2,8 @@
 //!
 //! Such a test runs whole, and asserts as any other does, so a panic still fails it. Only its verdict on the
 //! bug itself is handed here: `Err`, with what was seen, while the bug shows. A bug's name is that of its
-//! file, `journal/bug-NAME.md`, and `docs/known-issues.md` must link to that, or the fault model if it is beyond a fix.
+//! file, `journal/bugs/NAME.md`, and `docs/reference/known-issues.md` must link to that, or the fault model if it is
+//! beyond a fix.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -25,10 +26,10 @@ pub fn may_show(bug: &str, verdict: Result<(), String>) {
 
 #[track_caller]
 fn report(bug: &str, verdict: &Result<(), String>) {
-    let (root, journal) = (Path::new(ROOT), format!("journal/bug-{bug}.md"));
+    let (root, journal) = (Path::new(ROOT), format!("journal/bugs/{bug}.md"));
     let links_it = |page| fs::read_to_string(root.join(page)).unwrap().contains(&format!("{journal})"));
     assert!(
-        links_it("docs/known-issues.md") || links_it("docs/fault-model.md"),
+        links_it("docs/reference/known-issues.md") || links_it("docs/reference/fault-model.md"),
         "the known issues have no link to {journal}"
     );
     assert!(root.join(&journal).exists(), "there is no {journal}");

@@ -2,7 +2,7 @@
 //!
 //! It is ext4 on a loop device, whose file a process of its own serves through FUSE. So direct writes, the page
 //! cache and free space are a real file system's, every program pays for its syncs, and no program's control
-//! group is charged for what is stored. See journal/disks-of-their-own.md.
+//! group is charged for what is stored. See journal/decisions/disks-of-their-own.md.
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};

@@ -75,7 +75,7 @@ mod chosen {
     use super::Bug;
 
     // Shows that the checks find each deliberate bug; its cost was not measured. Off because those bugs lose
-    // answers. Turn it on only to test a check. See journal/campaign.md.
+    // answers. Turn it on only to test a check. See journal/decisions/campaign.md.
     pub const VARIABLE: &str = "UNDERSTUDY_SABOTAGE";
 
     thread_local! {

@@ -10,7 +10,7 @@ pub enum Point {
 }
 
 // Lets a test hit a moment without sleeping. Off because the process stands still until it is woken. Turn it on only
-// in a test. See journal/tests-that-hit-a-moment.md.
+// in a test. See journal/decisions/tests-that-hit-a-moment.md.
 #[cfg(feature = "sabotage")]
 pub const VARIABLE: &str = "UNDERSTUDY_STOP_AT";
 

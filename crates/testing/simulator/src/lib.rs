@@ -59,7 +59,7 @@ pub struct Options {
     pub garble: bool,
     /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
     // Shows that the marker is needed; the gain was not measured. Off because no other fault is then played.
-    // Only the test of that guard turns it on. See journal/defaults.md.
+    // Only the test of that guard turns it on. See journal/decisions/defaults.md.
     pub tries_markers: bool,
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,
@@ -67,7 +67,7 @@ pub struct Options {
     pub slows_cores: bool,
     /// Each episode of `old-bytes` is a busy primary's, beside near gateways and a crowd of impatient clients.
     // Makes a run in which steps could breed steps about 50 times likelier. Off because no other episode is then
-    // played. Only the test of that guard turns it on. See journal/bug-lost-last-requests.md.
+    // played. Only the test of that guard turns it on. See journal/bugs/lost-last-requests.md.
     pub tries_crowds: bool,
     /// Processes take part before they have loaded their images.
     pub loads_late: bool,

@@ -22,29 +22,31 @@ struct Arguments {
     replay: Option<u64>,
     /// Damage messages, and look only for panics.
     // Finds panics that a peer could cause; the gain was not measured. Off because no promise can then be
-    // checked. Turn it on after a change to how messages are handled. See journal/defaults.md.
+    // checked. Turn it on after a change to how messages are handled. See journal/decisions/defaults.md.
     #[arg(long)]
     garble: bool,
     /// Add backlogs of files, and losses of base files, to the storms.
     // It found stalls in about one seed in 1,500. Off so that a seed goes on replaying the run that it has
     // named. `make simulate` turns it on; do so after a change to files or logs. See
-    // journal/bug-leader-with-a-lagging-image.md.
+    // journal/bugs/leader-with-a-lagging-image.md.
     #[arg(long)]
     files: bool,
     /// Add machines that lose most of their CPU to the storms.
     // Tries handovers from slow machines beside all other faults; it has found no bug. Off so that a seed goes on
-    // replaying the run that it has named. Turn it on after a change to handovers. See journal/moving-by-waits.md.
+    // replaying the run that it has named. Turn it on after a change to handovers. See
+    // journal/decisions/moving-by-waits.md.
     #[arg(long)]
     slow_cores: bool,
     /// Have processes vote and acknowledge while they load their images.
     // It tries what replicas with large checkpoints do. Off so that a seed goes on replaying the run that it has
-    // named. `make simulate` turns it on; do so after a change to starts or rallies. See journal/voting-from-the-log.md.
+    // named. `make simulate` turns it on; do so after a change to starts or rallies. See
+    // journal/decisions/voting-from-the-log.md.
     #[arg(long)]
     loads: bool,
     /// Which disks the storms may ruin.
     // The other mixes try bad disks at delicate moments; the gain was not measured. They are off because they
     // draw fewer kinds of fault. `make simulate` runs each; do so after a change to replication. See
-    // journal/bug-gaps-in-the-simulator.md.
+    // journal/bugs/gaps-in-the-simulator.md.
     #[arg(long, value_enum, default_value_t)]
     mix: Mix,
     /// How many replicas the service has.

@@ -46,7 +46,7 @@ pub struct Pace {
     healthy_within: Option<Duration>,
     /// After a failure, undo all that this command has updated, though those programs lose their memory again
     // Leaves the whole fleet on one version. Off because a program that has answered clients forgets what it told
-    // them. Turn it on for programs that recover from their files. See journal/rollouts.md.
+    // them. Turn it on for programs that recover from their files. See journal/decisions/rollouts.md.
     #[arg(long)]
     undo_on_failure: bool,
     /// The largest batch [default: a tenth of the updates, and at least 4]

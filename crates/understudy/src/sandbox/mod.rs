@@ -35,12 +35,12 @@ pub struct Arguments {
     /// A program that is still faulting its memory in is given the time to get somewhere.
     // Shows with no cluster whether a program survives a failover. Off because the restores can take most of
     // its time; no gain was measured. Turn it on to try a new program or call. See
-    // journal/bug-restores-outrun-the-program.md.
+    // journal/bugs/restores-outrun-the-program.md.
     #[arg(long, value_name = "DURATION")]
     restore_every: Option<Restores>,
     /// Make a TUN device, through which this network namespace reaches the program
     // Lets clients reach the program; its cost was not measured. Off because making a device takes
-    // privileges. Turn it on to try a server. See journal/defaults.md.
+    // privileges. Turn it on to try a server. See journal/decisions/defaults.md.
     #[arg(long, value_name = "NAME")]
     tun: Option<String>,
     /// The program's own address
@@ -48,7 +48,7 @@ pub struct Arguments {
     address: Ipv4Addr,
     /// Print each system call
     // Shows which call a program fails at. Off because each call then costs a line of output; that was not
-    // measured. Turn it on to debug a program. See journal/defaults.md.
+    // measured. Turn it on to debug a program. See journal/decisions/defaults.md.
     #[arg(long)]
     trace: bool,
     #[command(flatten)]

@@ -37,7 +37,7 @@ fn drain_each_in_turn(turn: Turn, nodes: u16, primaries_on_each: usize) {
     );
     let targets = cluster.run_many(usize::from(nodes) * primaries_on_each, "--heap 2M");
     let names: Vec<NodeId> = (1..=nodes).map(|number| format!("n{number}").parse().unwrap()).collect();
-    // Balance needn't make them quite even again once one has moved: see journal/bug-uneven-after-a-stumble.md.
+    // Balance needn't make them quite even again once one has moved: see journal/bugs/uneven-after-a-stumble.md.
     await_value(
         || cluster.services(),
         |all| {

@@ -400,6 +400,6 @@ pub fn uninterrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std::io
 pub fn folder_for_logs() -> Option<PathBuf> {
     let test = thread::current().name().unwrap_or_default().replace("::", "-");
     // Keeps what the last lines don't show; there is nothing to measure. Off because nobody would delete
-    // them. `make test` sets it. See journal/running-the-tests.md.
+    // them. `make test` sets it. See journal/decisions/running-the-tests.md.
     std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test))
 }

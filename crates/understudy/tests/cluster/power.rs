@@ -67,7 +67,7 @@ fn await_holding(cluster: &TestCluster, name: &str, why: &str) {
     assert_eq!(cluster.status(name).state, State::Holding);
 }
 
-/// A series of outages can make a client's own TCP hold its requests back: see journal/bug-client-limits-itself.md.
+/// A series of outages can make a client's own TCP hold its requests back: see journal/bugs/client-limits-itself.md.
 fn set_clients_tcp(cluster: &TestCluster, name: &str, value: &str) -> std::io::Result<()> {
     cluster.among_clients(|| std::fs::write(format!("/proc/sys/net/ipv4/tcp_{name}"), value))
 }

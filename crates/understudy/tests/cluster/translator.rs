@@ -8,7 +8,7 @@ use crate::harness::{PATIENCE, TestCluster, await_value};
 use crate::moves::{Steady, crash_and_drain, four_nodes};
 use crate::operating::Companion;
 
-const MANUAL: &str = include_str!("../../../../docs/routing.md");
+const MANUAL: &str = include_str!("../../../../docs/operate/routing.md");
 /// The client's address, and a way to the lab's gateways, which serve only one address.
 const LAB: &str = "ip address add 2001:db8:1::2/128 dev lo nodad
 nft 'add table ip t; add chain ip t p { type nat hook postrouting priority 100; }; add rule ip t p ip saddr 192.168.255.2 masquerade'";

@@ -1,4 +1,4 @@
-//! What `docs/compatibility.md` says: its table of calls, the tools for finding gaps, and Debian's habits.
+//! What `docs/reference/compatibility.md` says: its table of calls, the tools for finding gaps, and Debian's habits.
 
 use std::fs;
 use std::process::Command;
@@ -51,11 +51,11 @@ fn call_table() -> String {
 
 fn the_document_has_the_current_call_table() {
     const HEADING: &str = "## System calls\n\n";
-    let path = folder("../docs/compatibility.md");
+    let path = folder("../docs/reference/compatibility.md");
     let document = fs::read_to_string(&path).unwrap();
     let current = [document.split_once(HEADING).unwrap().0, HEADING, &call_table()].concat();
     // Rewrites the table; there is nothing to measure. Off because the test would then pass a stale one.
-    // `make compatibility` turns it on, after a call has changed. See journal/defaults.md.
+    // `make compatibility` turns it on, after a call has changed. See journal/decisions/defaults.md.
     if std::env::var_os("UNDERSTUDY_UPDATE_DOCS").is_some() {
         return fs::write(path, current).unwrap();
     }

@@ -23,7 +23,7 @@ pub const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
 pub const FIRST_FURTHER_SEED: u64 = 100;
 
 // `UNDERSTUDY_MEMORY_SEEDS=N` adds N seeds of each memory test, half of them with whole scrubs. Off because each
-// takes about 25 s of a core. Set it after any change to write tracking. See journal/bug-moved-page.md.
+// takes about 25 s of a core. Set it after any change to write tracking. See journal/bugs/moved-page.md.
 pub fn further_seeds() -> impl Iterator<Item = u64> {
     let count =
         std::env::var("UNDERSTUDY_MEMORY_SEEDS").map_or(0, |it| it.parse().expect("a number of seeds"));

@@ -60,7 +60,7 @@ sysctls! {
     MostSharedPages: "kernel.shmall" = ADDRESS_SPACE >> 12, 0..=u64::MAX;
     MostSegments: "kernel.shmmni" = 4096, 0..=32768;
     // It lets the threads of glibc 2.2 for i686 run, so turn it on for those. It is off because the replicas'
-    // jail must then allow that call of the host's. See journal/bug-reloaded-selector.md.
+    // jail must then allow that call of the host's. See journal/bugs/reloaded-selector.md.
     // A new kernel sets it to 0. The 1 here is for services that are older than the setting.
     LocalSegments: "kernel.modify_ldt" = 1, 0..=1;
     // Each start sets it to 0. The 1 is for a program that has run since release 0.3 or before: it has been told so,

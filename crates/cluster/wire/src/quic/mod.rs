@@ -5,7 +5,7 @@
 //! [`Introduction`] also settles the protocol's version, and nothing is read from anyone else.
 //!
 //! `quinn-proto` recovers from loss and encrypts. The timers, the congestion window, the `order` of packets and the
-//! `fragments` of large ones are ours: `journal/quic.md` and `journal/large-packets.md` say why.
+//! `fragments` of large ones are ours: `journal/decisions/quic.md` and `journal/decisions/large-packets.md` say why.
 
 mod congestion;
 mod doubling;

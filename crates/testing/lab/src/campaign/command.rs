@@ -69,7 +69,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
     println!("\n{summary}");
     ensure!(
         summary.has_passed(),
-        "the campaign failed: `docs/campaign.md` says how to read a round's record"
+        "the campaign failed: `docs/internals/campaign.md` says how to read a round's record"
     );
     Ok(())
 }

@@ -1,5 +1,5 @@
 //! The fault campaign: services under load on the real daemons, faults drawn from a seed, and a record of
-//! it all that is then checked against the promises in `docs/promises.md`.
+//! it all that is then checked against the promises in `docs/reference/promises.md`.
 //!
 //! A campaign is a number of rounds, each with its own seed and a fresh cluster, so rounds run side by
 //! side and one that fails can be run again alone. A round only records. The checker only reads a record,

@@ -1,4 +1,4 @@
-//! The folder in which a round leaves its evidence. `docs/campaign.md` says how to make one by hand.
+//! The folder in which a round leaves its evidence. `docs/internals/campaign.md` says how to make one by hand.
 
 use std::fs::{self, File};
 use std::io::BufReader;

@@ -38,12 +38,12 @@ enum Command {
         gateway_threads: u8,
         /// Route the clients by BGP and BFD, with BIRD, and not with `understudy route`
         // Tries routing as real routers do it; it is no faster. Off because it needs BIRD, and a gateway takes seconds to
-        // return. Turn it on to try `announce`. See journal/routing.md.
+        // return. Turn it on to try `announce`. See journal/decisions/routing.md.
         #[arg(long)]
         bgp: bool,
         /// Spread each service's connections over all gateways, and send no block of addresses through just one
         // Every gateway's fault then strikes every service. Off because gateways take more CPU. Turn it on to try routers
-        // that have only the one route. See journal/blocks.md.
+        // that have only the one route. See journal/decisions/blocks.md.
         #[arg(long)]
         no_blocks: bool,
         /// Cap the link of each node and gateway
@@ -57,7 +57,7 @@ enum Command {
         node_memory: Option<u64>,
         /// Write straight to this machine's disk, so that `kill` loses no unsynced writes
         // Runs the packaged replica; the gain in speed was not measured. Off because `kill` is then no true
-        // power cut. Turn it on to measure, or to try what is shipped. See journal/second-executable.md.
+        // power cut. Turn it on to measure, or to try what is shipped. See journal/decisions/second-executable.md.
         #[arg(long)]
         plain_disks: bool,
     },

@@ -24,19 +24,20 @@ pub struct Layout {
     pub gateways: u16,
     /// Whether it has an archive, `a1`, which is in no rack.
     // `dev up` has one. It is off here because most tests would only wait for one more machine. Turn it on for
-    // `--archive`. See journal/archive.md.
+    // `--archive`. See journal/decisions/archive.md.
     #[serde(default)]
     pub archive: bool,
     /// How many threads of each gateway forward.
     pub gateway_threads: u8,
     /// Whether the clients' router is BIRD, which the gateways announce themselves to, and not `understudy route`.
     // Tries routing as real routers do it; it is no faster. Off because it needs BIRD, and a gateway takes seconds to
-    // return. Turn it on to test `announce`. See journal/routing.md.
+    // return. Turn it on to test `announce`. See journal/decisions/routing.md.
     #[serde(default)]
     pub bgp: bool,
     /// Whether gateways have the router send each block of addresses through one of them.
-    // They take less CPU that way, and `dev up` has it, as real gateways do: see journal/blocks.md. It is off here because
-    // a test of faults is harder with each service's connections on all gateways. Turn it on to measure.
+    // They take less CPU that way, and `dev up` has it, as real gateways do: see journal/decisions/blocks.md. It is
+    // off here because a test of faults is harder with each service's connections on all gateways. Turn it on to
+    // measure.
     #[serde(default)]
     pub blocks: bool,
     /// Caps the link of each node and gateway, in each direction.
@@ -56,11 +57,11 @@ pub struct Layout {
     /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
     // Lets a checker judge each release. Off because traces cost time and disk, and gateways lose their
     // offloads; that was not measured. Turn it on in a test that reads traces or moves clocks. See
-    // journal/campaign.md.
+    // journal/decisions/campaign.md.
     pub instrumented: bool,
     /// Whether nodes keep those traces, though nothing else is instrumented.
     // Lets a test wait for an event inside a replica. Off because each event costs a write. Turn it on in such a test.
-    // See journal/tests-that-hit-a-moment.md.
+    // See journal/decisions/tests-that-hit-a-moment.md.
     #[serde(default)]
     pub traced: bool,
     /// The nodes that differ from this machine.
@@ -69,7 +70,7 @@ pub struct Layout {
     pub rebuild_rate: Option<u64>,
     /// Whether the controller waits only a second or two before it replaces replicas or evens out load.
     // Shortens a test by waits of 8 and 30 s; the gain was not measured. Off because a short reboot then
-    // costs whole copies. Turn it on where those waits are not what is tested. See journal/defaults.md.
+    // costs whole copies. Turn it on where those waits are not what is tested. See journal/decisions/defaults.md.
     pub impatient: bool,
 }
 

@@ -87,7 +87,7 @@ impl TryFrom<String> for Target {
 pub struct Impatience {
     /// Reset a main connection when a request has waited this long, and open another [default: 1s]
     // Breeds the load that follows a real stall. Off because the answers that are given up go unchecked. Turn it on
-    // beside faults. See journal/impatient-clients.md.
+    // beside faults. See journal/decisions/impatient-clients.md.
     #[arg(long = "impatient", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "1s")]
     pub timeout: Option<Duration>,
@@ -146,7 +146,7 @@ pub struct Plan {
     /// Count it as a violation if a timed request waits longer, or any connection hears nothing for longer
     // Checks the promise on stalls; its cost was not measured. Off because an overload or a lost majority may
     // rightly take longer. Set it to 3 s where neither is expected. See
-    // journal/bug-stall-measured-as-silence.md.
+    // journal/bugs/stall-measured-as-silence.md.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub max_stall: Option<Duration>,
     /// How long to wait for a silent service at the start and at the end
@@ -155,7 +155,7 @@ pub struct Plan {
     /// Record every answer in this file, as lines of JSON
     // Lets `--check-saved` and the campaign judge afterwards. Off because it writes a line for each answer;
     // that cost was not measured. Turn it on before a fault that may end connections. See
-    // journal/campaign.md.
+    // journal/decisions/campaign.md.
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Give each second of the timeline a histogram, so that any stretch's percentiles can be worked out

@@ -360,8 +360,9 @@ fn return_to_an_old_disk(world: &mut World, is_replaced: bool, is_restored: bool
     world.run_for(5 * SECOND).map(|()| world.primary().is_some())
 }
 
-/// A limit that `docs/fault-model.md` states. In the first and the last case, every disk and memory that answers has
-/// what it had when the disks were backed up. The first is only a reboot beside a dead machine, and must be survived.
+/// A limit that `docs/reference/fault-model.md` states. In the first and the last case, every disk and memory that
+/// answers has what it had when the disks were backed up. The first is only a reboot beside a dead machine, and must
+/// be survived.
 #[test]
 fn a_restored_etcd_and_an_old_disk_can_not_be_told_from_a_gateway_that_was_never_replaced() {
     let play = |is_replaced, is_restored| {

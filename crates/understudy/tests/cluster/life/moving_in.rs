@@ -8,7 +8,7 @@ use control::health::State;
 use super::{three_nodes, with_a_failover};
 use crate::harness::{TestCluster, assert_went_well, await_value};
 
-const PAGE: &str = include_str!("../../../../../docs/moving-in.md");
+const PAGE: &str = include_str!("../../../../../docs/start/moving-in.md");
 
 /// Its server tells what its data has, and only its stop script saves.
 const MACHINE: &str = r#"

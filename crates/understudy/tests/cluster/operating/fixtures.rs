@@ -37,7 +37,7 @@ fn fixture(name: impl AsRef<Path>) -> PathBuf {
 }
 
 // Records the newest formats anew; there is nothing to measure. Off because the tests would then pass any
-// change. `make fixtures` turns it on, for a version that was never released. See journal/upgrades.md.
+// change. `make fixtures` turns it on, for a version that was never released. See journal/decisions/upgrades.md.
 fn is_rewriting() -> bool {
     std::env::var_os("UNDERSTUDY_REWRITE_FIXTURES").is_some()
 }

@@ -12,10 +12,10 @@ use super::{Fault, LivePlan, Plan, PrivatePlan, ReusePlan, Stats, Tuning};
 use crate::memory::live::{GranuleName, granule_start};
 
 // A seed, from which every sandbox draws its plans. It shows that no plan is wrong, and makes programs several
-// times slower. Set it for the sandbox's tests after any change to memory. See journal/memory-parts.md.
+// times slower. Set it for the sandbox's tests after any change to memory. See journal/decisions/memory-parts.md.
 const SEED: &str = "UNDERSTUDY_MEMORY_PLANS";
 // The name of a predictor to do without. It shows what that one gains, and only `benches/faults.rs` should set it.
-// See journal/memory-parts.md.
+// See journal/decisions/memory-parts.md.
 const WITHOUT: &str = "UNDERSTUDY_MEMORY_WITHOUT";
 
 thread_local! {

@@ -7,7 +7,7 @@ use image::{GRANULE, PAGE};
 use crate::memory::live::OVERLAYS;
 use crate::memory::stretches::STRETCH;
 
-/// Sizes are in bytes. journal/memory-parts.md has what each predictor gains.
+/// Sizes are in bytes. journal/decisions/memory-parts.md has what each predictor gains.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// For one space: half of what the host allows a process by default.

@@ -54,7 +54,7 @@ pub struct Arguments {
     calm: Duration,
     /// Have the controller wait only a second or two before it replaces replicas or evens out load
     // Shortens a test by waits of 8 and 30 s; the gain was not measured. Off because a short reboot then
-    // costs whole copies. Turn it on where those waits are not what is tested. See journal/defaults.md.
+    // costs whole copies. Turn it on where those waits are not what is tested. See journal/decisions/defaults.md.
     #[arg(long)]
     impatient: bool,
     /// Draw latency, unprotected services and rebuild traffic over time in this SVG file

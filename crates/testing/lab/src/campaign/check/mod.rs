@@ -35,7 +35,7 @@ const PROMISED_STALL: Micros = crate::PROMISED_STALL.as_micros() as Micros;
 /// Of each promise, for each service. The first breach tends to bring thousands after it.
 const FINDINGS_KEPT: usize = 3;
 
-/// Named as in `docs/promises.md`.
+/// Named as in `docs/reference/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {

@@ -16,7 +16,7 @@ use crate::campaign::{Fault, Run, Strike};
 use crate::dev::{DiskFault, Machine};
 
 /// Links and disks that are no worse than this count as working. Two such links and such a disk keep the
-/// round trips of a request within the 1.2 s that `docs/promises.md` allows.
+/// round trips of a request within the 1.2 s that `docs/reference/promises.md` allows.
 const SOUND_LOSS_PERCENT: u8 = 5;
 const SOUND_DELAY_MS: u32 = 250;
 const SOUND_SYNC_MS: u32 = 400;

@@ -92,7 +92,7 @@ fn each_rule_of_founding_is_needed() {
     assert_needed(Flaw::EmptyEtcdIsNew, taken(&[WipeEtcd, Remove, Run]));
 }
 
-/// `docs/fault-model.md` says why no machine that takes part can tell these from health.
+/// `docs/reference/fault-model.md` says why no machine that takes part can tell these from health.
 #[test]
 fn the_stated_limits_are_real() {
     let limits: [&[Event]; 12] = [
