@@ -1,4 +1,5 @@
 # A gateway that came back brought requests that their clients had long given up
+Area: TCP and gateways
 
 - **Showed.** 300 clients of Redis each wrote a rising number, and aborted after a timeout. A rack was cut off for 10 s. When it came back, 5 to 12 keys went back to an aborted value. After a pause of one gateway, about 140 did.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # The primary delivered a request that the program had aborted, after its successor
+Area: TCP and gateways
 
 - **Showed.** A program's 40 threads wrote rising numbers to an outside server, and closed with a linger of zero after a timeout. With one gateway killed, up to 24 keys went back. With both away for 1.5 s, nearly all did.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # A write that the program had aborted was delivered later
+Area: TCP and gateways
 
 - **Showed.** Beside Linux, with a peer whose packets were dropped, and a close with a linger of zero.
   1. The bytes came once the path was back. An aborted request to a database would be carried out over a newer one.

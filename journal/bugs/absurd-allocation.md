@@ -1,4 +1,5 @@
 # Any allocation was granted
+Area: The kernel and memory
 
 - **Showed.** `malloc` of 4 TiB succeeded. A server that trusts a bad length gets a refusal on Linux, and goes on. Here it filled the block, was killed, and lost its memory. An independent check of programs, by a model, found it.
 - **Fix.** Linux's heuristic, in `memory/overcommit.rs`: one request for more than the machine has is refused, with Linux's exceptions. `MAP_NORESERVE` is remembered as a mark on the pages, for `mprotect` and `mremap`. It has about 50 lines, and no time constant.

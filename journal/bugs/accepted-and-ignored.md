@@ -1,4 +1,5 @@
 # Terminals and sockets accepted requests, and ignored them
+Area: The kernel and memory
 
 - **Showed.** Debian's telnetd lost the first byte of each piece of output: a client got `0=` for `=0=`. It turns packet mode on, takes no notice of the refusal, and strips a status byte from each read.
   `TCP_INFO` gave an idle time of zero after any wait. `status` named neither, and the documents listed `ioctl` as complete.

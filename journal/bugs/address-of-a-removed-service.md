@@ -1,4 +1,5 @@
 # A removed service kept the address of a live one
+Area: Commands and control
 
 - **Showed.** A service is removed, and another is run at its address. etcd is restored to before that, and every gateway loses its disk, or has it rolled back as far. The live service's clients then heard nothing,
   while `status` called it `protected`, with the note that etcd is behind its nodes. No gateway logged it. Nothing was lost, but clients timed out in the end.

@@ -1,4 +1,5 @@
 # `run` can pick the address of a service that the control plane has not heard of
+Area: Commands and control
 
 - **Showed.** etcd is wiped or restored, every control daemon restarts, and all three nodes of a service are out of touch with etcd, as are the gateways that know it. The next `run` got that service's address, and its clients reached the wrong program. So did `run --address`, though a gateway had said that it was taken.
 - **Cause.** Nothing that places a service knows of the first one: only its nodes and the gateways do.

@@ -1,4 +1,5 @@
 # An address whose family was left zero was refused
+Area: The kernel and memory
 
 - **Showed.** `bind` to any address, and `sendto` over UDP, failed with `EAFNOSUPPORT` if `sin_family` was zero.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # An adoption hid a missed write from the scrub
+Area: The kernel and memory
 
 **How it showed.** `scrub::a_write_that_tracking_missed_is_found_by_the_primary` failed about once in 130 runs: Redis hung or crashed while it was being filled.
 That test plants a bug by which a cut skips every 17th written page, from epoch 200 on.

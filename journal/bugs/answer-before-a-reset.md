@@ -1,4 +1,5 @@
 # A failover turned an answer into a bare reset
+Area: TCP and gateways
 
 - **Showed.** A server answered and closed, with a byte of the request unread or with a linger of zero. With its primary killed ten times, up to 21 clients got a reset and no byte, though the server had counted their requests.
   With the primary's packets to the gateways dropped three times for 1.5 s, 26 did.

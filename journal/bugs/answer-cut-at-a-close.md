@@ -1,4 +1,5 @@
 # An answer before a close was cut at the first window
+Area: TCP and gateways
 
 - **Showed.** With no fault, a server read only a request's first line, wrote 100,000 bytes and closed. 149 of 150 clients got 64,512. On Linux, 147 got all.
 - **Found by** an independent check of clients, by a model.

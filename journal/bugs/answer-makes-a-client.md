@@ -1,4 +1,5 @@
 # `--connect-to` stayed open to any UDP server that had answered
+Area: TCP and gateways
 
 - **Showed.** After `update --connect-to none` and a restart, new sockets still reached a server that the service had asked before.
 - **Found by** an independent check of the guards, by a model.

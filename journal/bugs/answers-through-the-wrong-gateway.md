@@ -1,4 +1,5 @@
 # With `--connect-to`, answers went to a gateway that forbade them
+Area: TCP and gateways
 
 - **Showed.** With two gateways and no fault, 20 sockets of one host got half of their UDP answers. After a failover or a drain, half of all subscribers never heard again.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # `apply` deleted a service that was being imported, or had been since it looked
+Area: Commands and control
 
 - **Showed.** `apply` began while an `import` of one of its services was uploading. Nine seconds after that import had returned, it deleted the service with 400 confirmed saves, started an empty one, and exited with 0.
   With no delay at all, `apply` or a second `import` replaced the service during the upload, and the first `import` then reported the other's service as its own success.

@@ -1,4 +1,5 @@
 # `apply` restarted services whose files only had new times
+Area: Commands and control
 
 - **Showed.** After `touch` of a copied file, or a fresh checkout, `apply` of the same lines restarted every program. Memory and connections were lost, and no file changed.
 - **Cause.** A spec names its list of files by hash, and the list has each file's time. Another hash meant another program.

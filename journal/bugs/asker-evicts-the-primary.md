@@ -1,4 +1,5 @@
 # A recovery went ahead beside a majority that the gateways heard
+Area: Replication
 
 - **Showed.** Two replicas reached only each other and the gateways, and served. `recover --accept-loss` on the third was carried out all the same, and confirmed answers were lost.
   Beside an idle service that took 1.5 s. While a gateway's word [needed an attestation](false-witness.md), it happened beside a busy one too, after 11 s.

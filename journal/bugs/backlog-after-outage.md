@@ -1,11 +1,12 @@
 # After a power cut, a busy service needs over 3 s for what has piled up
+Area: TCP and gateways
 
 - **Showed.** Two services in `disk` mode at the reference load each, with the whole cluster on eight busy cores: requests waited up to 3.5 s after the machines' return. Campaigns at 200 MB have seen 3.3 to 11.6 s.
 - **Cause.** The images are loaded and old leases run out before anything is answered. The program then has every request of the outage before it, beside the new ones.
 - **Mended in part.** A replica's first hellos went out before it had any link, and the next came 250 ms later. It now says hello as soon as a link is made.
   With 1 GB, the time from the last load to the promotion fell from 0.93, 1.14, 1.02 and 1.33 s to 0.84, 0.93, 0.70 and 1.07 s, in pairs of runs side by side on four cores each.
   Test: `replica`'s `after_a_power_cut_the_group_forms_as_soon_as_it_has_links`.
-- **Open.** Nothing else has helped much since [loading was made faster](../runs/restart-and-copy-stalls.md#loading).
+- **Open.** Nothing else has helped much since [loading was made faster](restart-and-copy-stalls.md#loading).
   In a trace of three services after 15 s without power, on eight free cores, the window was never full. Nine replicas loaded from one disk in 1.4 to 1.6 s, and were promoted by 2.2 s.
   The threaded server then needed 1.1 s more, Redis 2.1 s and the forking server 4 s, each busy at nearly every cut. The second test below answers about 55,000 requests a second there, and waits 5.8 s.
 - **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s after its power cut, and nothing else. Its twin `small` excuses nothing.

@@ -1,4 +1,5 @@
 # One backup with a clock that was ahead hid all later ones from `restore --at`
+Area: Commands and control
 
 - **Showed.** After one backup that was dated tomorrow, `--at 2s` gave up 30 writes which a later backup had.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # A backup that was taken during a restart restored a service that stayed down
+Area: Commands and control
 
 - **Showed.** The restored program finished its shutdown, and stayed `exited`. An export did the same.
 - **Found by** an independent check of backups, by a model.

@@ -1,4 +1,5 @@
 # A program stayed behind for good
+Area: The kernel and memory
 
 - **Showed.** Beside one process that computes, a client that waits for each answer got 17 a second, and not 1,500, for as long as the server ran.
   It took 50 connections on a listener that nobody accepts from, or one closed connection that a sleeping child had inherited. Any client can bring about the first at a server whose workers are all taken.

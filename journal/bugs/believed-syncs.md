@@ -1,4 +1,5 @@
 # Four ways in which a program could believe that data was on disk
+Area: The kernel and memory
 
 - **Showed.** With `--durability memory`, output waited for no disk after a write with `O_DIRECT`, a `sync_file_range` that waits, or `fallocate` on an `O_SYNC` file.
   And `MAP_SYNC` was granted to a plain `MAP_SHARED`, so a program could think that its stores need no call. No server is known to have lost data so.

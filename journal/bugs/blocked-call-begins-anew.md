@@ -1,4 +1,5 @@
 # A failover made a sleeping `select` fail
+Area: The kernel and memory
 
 - **Showed.** A thread closed one of six descriptors on which another slept in `select`. After a failover that call gave `EBADF`, and the server died. With no fault, a `poll` hung when both ends of its socket pair were closed, and a blocking write came back short when another process set `O_NONBLOCK`.
 - **Found by** an independent check of system calls, by a model.

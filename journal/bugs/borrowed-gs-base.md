@@ -1,4 +1,5 @@
 # A program that put its gs base back entered the kernel as another carrier
+Area: The kernel and memory
 
 - **Showed.** `gettid` gave another thread's id.
 - **Cause.** Once a call site is patched, `rdgsbase` shows the carrier's base. A thread that had moved and wrote it back passed the trampoline's check.

@@ -1,4 +1,5 @@
 # A thread that takes both of another's bases gets that one's results
+Area: The kernel and memory
 
 - **Showed.** A thread wrote another's fs and gs bases into its own registers, as a scheduler of fibers might. Its next `gettid` gave the other's id.
 - **Cause.** A patched call finds its carrier by the gs base, and tells [a borrowed one](borrowed-gs-base.md) by the fs base. With both borrowed, it can't.

@@ -1,4 +1,5 @@
 # Clients wait for a primary that has no core, or works without end
+Area: Replication
 
 - **Showed.** A primary's process that got no core was given up after 10 s, and one that works without answering is after 60 s. Its backups may be idle meanwhile.
 - **Found by** a reading of the promises: `slow-is-not-dead` asks for that patience, and `stall` forbids the wait.

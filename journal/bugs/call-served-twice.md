@@ -1,4 +1,5 @@
 # A gateway's fault had a service's call served twice
+Area: TCP and gateways
 
 - **Showed.** A service made short calls to a Linux server that used SYN cookies. Ten kills of a gateway had 8 of 17,092 requests served twice, and 12 calls reset. Pauses did the same.
 - **Found by** an independent check of clients, by a model.

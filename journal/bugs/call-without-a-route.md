@@ -1,4 +1,5 @@
 # A gateway that lost its route failed calls that another could carry
+Area: TCP and gateways
 
 - **Showed.** With `unique_clients`, a gateway lost its route to a server. Two of the program's calls failed with `EHOSTUNREACH`, though the other gateway reached it.
 - **Found by** an independent check of clients.

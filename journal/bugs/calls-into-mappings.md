@@ -1,4 +1,5 @@
 # `read` into a mapping passed `--disk` and the file's end
+Area: Disks and files
 
 - **Showed.** A program stored 300 MB under `--disk 64M`, and each failover allowed it more. Bytes past a file's end, stored so or by the program, showed when the file grew.
 - **Cause.** Only the program's own faults allocated pages and looked at the file's size. A write past the end did not clear the gap. And the supervisor's

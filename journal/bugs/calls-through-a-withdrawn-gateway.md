@@ -1,4 +1,5 @@
 # A service's own calls went for ever to a gateway that had lost its link
+Area: TCP and gateways
 
 - **Showed.** A service called a database every 2 s. The gateway that had last heard that host lost its link, and the router withdrew it. No call got through in 30 s, though the other gateway was well.
 - **Found by** an independent check of what clients see.

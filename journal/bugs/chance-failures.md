@@ -1,4 +1,5 @@
 # Tests that failed by chance, or could hang
+Area: Testing
 
 - **Showed.** A gateway's test failed whenever none of its eight connections hashed to that gateway. Tests with a limit of 3 s ran beside ones that filled 2 GB. Some choices had no printed seed, and some loops no end.
 - **Cause.** Clusters were counted against the cores, but all ran on all of them. Nothing bounded a test as a whole.

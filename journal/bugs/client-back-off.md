@@ -1,4 +1,5 @@
 # After seconds with no gateway, a client waits about as long again
+Area: TCP and gateways
 
 - **Showed.** The only gateway is down for 7.5 s, and a client sends a request meanwhile. It gets the right answer, but about 6 s after the gateway is back.
 - **Cause.** The request exists only in the client, whose TCP doubles its wait at each try.

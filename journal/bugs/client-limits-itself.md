@@ -1,4 +1,5 @@
 # After a series of outages, a client's own TCP holds its requests back
+Area: TCP and gateways
 
 - **Found by** `power::in_disk_mode_a_power_cut_of_the_whole_site_is_only_a_stall`, which cuts the power twenty times in 40 s, half of the time the gateways' too.
   It failed in 2 of 28 runs on cores of its own, and twice on a crowded machine. Every replica had been promoted in time.

@@ -1,4 +1,5 @@
 # A failover to a machine whose clock was ahead ended the program's timeouts
+Area: The kernel and memory
 
 - **Showed.** On a new primary whose clock was an hour ahead, Redis closed its idle connections and dropped keys that had ten minutes to live.
   On one whose clock was behind, no time passed for the program since its last cut.

@@ -1,4 +1,5 @@
 # A connection that a saving child holds ends late
+Area: The kernel and memory
 
 - **Showed.** A client of Redis closes its side while a child saves 200 MB, and waits 3.5 to 26 s for the server's. On Linux it waits for 1.6 to 3 s. Requests are answered meanwhile.
 - **Cause.** The child has inherited the socket, so the connection ends when the child does, as on Linux. But the child ran for only a third of the time.

@@ -1,4 +1,5 @@
 # A client that paused its reading waited 22 s if a gateway died
+Area: TCP and gateways
 
 - **Showed.** The client read again just as one of two gateways died, so its window updates were lost.
 - **Cause.** Our probes of a closed window backed off to 30 s.

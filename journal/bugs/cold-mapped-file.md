@@ -1,4 +1,5 @@
 # A large mapped file comes back one page at a time
+Area: The kernel and memory
 
 - **Showed.** A request read every page of a mapped file of 1.1 GB in random order, in 0.1 s. After a failover it took 5 s, and as long just after the file was written. From the heap it took 0.7 s. Nothing was lost.
   That was with the nodes' folders in memory. On a crowded machine whose disk was busy, the first such request took 56 to 90 s.

@@ -1,4 +1,5 @@
 # Commands that misled, did nothing, or waited in vain
+Area: Commands and control
 
 - **Showed.** `nodes` had a node up that `run` took for down. `rm` gave no `SIGTERM` if the primary had lost etcd. `start` said "is started", and did nothing. A shorter `--grace` was ignored. `cp` into a service gave up if the primary had missed the upload, and `cp` out of one waited two minutes for a primary that had lost its power. A drain did not say that it waited for a service that was never founded. `exited` hid lost copies.
 - **Cause.** Mostly two pictures of the fleet: etcd's, which is late, and the nodes' own.

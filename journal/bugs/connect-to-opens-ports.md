@@ -1,4 +1,5 @@
 # `--connect-to HOST:PORT` opened every UDP port of that host
+Area: Security
 
 - **Showed.** A program sent a datagram to its allowed port, where nothing listened. After the ICMP error it could send to any port.
 - **Cause.** Anything but TCP from a host made that host a client, which may always be answered.

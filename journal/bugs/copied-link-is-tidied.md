@@ -1,4 +1,5 @@
 # `cp` out changed the targets of symbolic links
+Area: Commands and control
 
 - **Showed.** `http://host/x` came out as `http:/host/x`, and `/` as `//`.
 - **Found by** the check of the promises.

@@ -1,4 +1,5 @@
 # After `update --user`, the program could not read its own copies
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** A secret with mode 600 stayed the old user's. `apply` gave it to the new one.

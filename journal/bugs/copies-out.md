@@ -1,4 +1,5 @@
 # Copies out of a service could kill its primary, or fill its node's disk
+Area: Disks and files
 
 - **Showed.** Twenty-four `cp`s of one small file at once got a primary with 200 MB killed for want of memory. A sparse file of 1 GB, under `--disk 16M`, was written out in full to the node's data folder.
 - **Cause.** Each request copied the whole heap into a private image, and wrote the whole archive to a file before any of it was sent.

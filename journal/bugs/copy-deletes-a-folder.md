@@ -1,4 +1,5 @@
 # `update --copy FILE:/data --overwrite /data` deleted the data folder
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** Redis's start script had made `/data`. The refusal advised `--overwrite`, the file took the folder's place, and 20 synced keys were gone. The command said that the program's files were as it had left them.

@@ -1,4 +1,5 @@
 # `cp` into a service whose primary's disk is full waited in vain
+Area: Commands and control
 
 - **Showed.** With the primary's file system really full, `cp` had not ended after 30 s. By the code it gives up after 60, and blames a missing file.
 - **Cause.** The files reach both backups, which is enough for the command to go on. The primary can't take them, and refuses the request. Its log has room, so nothing tells it to make way.

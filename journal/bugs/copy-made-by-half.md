@@ -1,4 +1,5 @@
 # Near the memory limit, `cp` and `update` stopped halfway, and deleted the old file
+Area: Commands and control
 
 - **Showed.** With no fault. A `cp` of 50,000 files failed, and left 44,205. One byte that was copied over a file in a large folder deleted that file, and left Redis so little memory that it was killed.
   An `update` lost a file in the same way, and said that the program had changed it.

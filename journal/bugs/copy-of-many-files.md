@@ -1,4 +1,5 @@
 # A `cp` of very many files holds up clients
+Area: Commands and control
 
 - **Showed.** While 300,000 small files were copied into a serving Redis, its clients waited 4.4 to 7.1 s, on crowded cores.
 - **Found by** an independent check of the operator's tools.

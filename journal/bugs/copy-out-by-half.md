@@ -1,4 +1,5 @@
 # A failover during `cp` left an earlier copy half old and half new
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** `cp app:/data FOLDER` was repeated, and the primary lost its power. The command failed, but had replaced some of the earlier copy's files.

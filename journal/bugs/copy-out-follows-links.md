@@ -1,4 +1,5 @@
 # `cp` out let a program write the operator's other files
+Area: Security
 
 - **Showed.** A folder was copied out twice. The first time a name in it was a link to `../.ssh`, and the second time a folder with a file. That file
   landed in `~/.ssh`.

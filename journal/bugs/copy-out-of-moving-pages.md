@@ -1,4 +1,5 @@
 # `cp` out of a file in `/dev/shm` could give bytes from after its instant
+Area: Disks and files
 
 - **Showed.** In a unit test only. A page that the image was overwriting just as a view of it was read came out partly new. So a copy could be torn, or hold what was never committed, and report success.
 - **Cause.** Since [a copy out reads a view](copies-out.md), its thread shares frames with the image. To write such a page, the image moves the old frame away and reuses its place.

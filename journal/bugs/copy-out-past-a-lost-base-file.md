@@ -1,4 +1,5 @@
 # A lost base file made a copy out or an export older than it said
+Area: Disks and files
 
 - **Showed.** In a unit test only. While a service holds, `cp` and `export` read a replica's image and then the rest of its log. If an epoch in that rest named a base file that the node had lost,
   that epoch and all later ones were left out without a word, though they may have been confirmed.

@@ -1,4 +1,5 @@
 # `cp` out of a service put a regular file in the place of a device
+Area: Commands and control
 
 - **Showed.** With a twin of `/dev/null` or a FIFO as the destination, `cp` succeeded, and that was gone.
 - **Found by** an independent check of the operator's tools, by a model.

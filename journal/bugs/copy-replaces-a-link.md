@@ -1,4 +1,5 @@
 # `cp` replaced the link to the program's data
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** `cp data app:/` put a file in the place of the program's link `/data`, unasked.

@@ -1,4 +1,5 @@
 # Corners of locks, private mappings, inotify and `SIGIO` differed from Linux
+Area: The kernel and memory
 
 - **Found by** independent checks of [an earlier fix](mapping-misses-growth.md) and of signals, by models. No stock server is known to meet them.
 

@@ -1,4 +1,5 @@
 # A test of a restore counted faults that came from later cuts
+Area: The kernel and memory
 
 - **Showed.** `restoring::restored_threads_do_not_each_wait_for_their_stacks` once had 303 page-ins, where 250 were allowed. Other runs had 38 to 118.
 - **Cause.** The test counted until the program's end, and cut an epoch every 10 ms meanwhile. Cuts adopt granules that are written much (`memory/adopting.rs`). That closes the windows of the seven stacks in each, which fault once more.

@@ -1,4 +1,5 @@
 # `--cpus` slowed the loading and copying of an image
+Area: Replication
 
 - **Showed.** A nearly idle Redis of 250 MB had `--cpus 0.1`, and two of its machines rebooted. It answered 6 to 13 s after their return, against 1.3 s with no limit. A lost copy of 470 MB took 50 s to rebuild.
 - **Found by** an independent check of the core, by a model.

@@ -1,4 +1,5 @@
 # A canary that had crashed passed a release that exits with 0
+Area: Commands and control
 
 - **Showed.** The first three of seven servers had crashed, and the new release printed its usage and exited with 0. All three passed at once. The batch had then grown to four, so the four sound servers were restarted together.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # A gateway that kept crashing stalled clients for up to 112 s
+Area: TCP and gateways
 
 - **Showed.** One of two gateways died each time that it was back in the route. The stalls were steps of the clients' back-off.
 - **Cause.** A gateway that had just started was healthy at once, and so drew each next try.

@@ -1,4 +1,5 @@
 # A rally waited for a pledge that could never come
+Area: Replication
 
 - **Showed.** Beside a lost machine, a backup rebooted, and clients waited over 3 s.
 - **Found by** the simulator, in seed 520014240 of the usual mix.

@@ -1,4 +1,5 @@
 # After a drain in a crowd, clients that waited to be greeted hung for good
+Area: TCP and gateways
 
 - **Showed.** 18,000 clients connected in a second to a server that speaks first, and its primary was drained or killed. Up to 2,754 stayed established, and the program never knew of them.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # A new primary repeated only some of a crowd's resets
+Area: TCP and gateways
 
 - **Showed.** A program reset 40,000 waiting clients, the resets were lost, and its primary was killed. Only 4,096 were ever told.
 - **Cause.** A new primary [repeats the last minute's resets](lost-reset.md), and nothing repeats those. It sent them all at once, into two bounded queues. Its search for gateways had room for about 25,000, so it sent only the latest 20,000.

@@ -1,4 +1,5 @@
 # A daemon that `exec` had started again was ended while it served
+Area: Commands and control
 
 - **Showed.** A script started Redis as a daemon, with `--on-unhealthy restart`. The operator stopped and started Redis through `exec`. 20 s later it had "stopped listening", and was restarted under its client.
 - **Found by** an independent check of updates, by a model.

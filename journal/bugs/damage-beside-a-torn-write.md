@@ -1,4 +1,5 @@
 # Damage to a log's last batch passed for a torn write if the next write was torn too
+Area: Disks and files
 
 - **Showed.** In a unit test only. One sector of the last synced batch was bad. A power cut had let the next batch land, but for its headers. The store started without the synced batch, and reported nothing.
 - **Cause.** The next batch overwrote the [double](last-batch.md) that would have mended the damage. With neither copy whole and no later header, the bytes were those of a batch that was never synced.

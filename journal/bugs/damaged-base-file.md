@@ -1,4 +1,5 @@
 # A damaged base file was served, replicated and exported
+Area: Disks and files
 
 - **Showed.** With one bit flipped on one running node, the program read a wrong byte, a write beside it made that permanent on all three disks, a library crashed the
   program, and an export could not be imported. A file that both backups had lost was never missed.

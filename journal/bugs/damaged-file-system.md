@@ -1,4 +1,5 @@
 # A flipped bit in a file system's own records was never repaired
+Area: Disks and files
 
 - **Showed.** On ext4, with one bad inode or folder on one node, its replica failed every second. After a power cut the service held for that node, beside two sound disks.
 - **Found by** an independent check of the core.

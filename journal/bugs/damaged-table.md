@@ -1,4 +1,5 @@
 # One flipped bit on a gateway's disk stopped a service
+Area: Security
 
 - **Showed.** A gateway restarted with `10.200.0.3` for `10.200.0.1` in `records.json`. All of the service's connections through it timed out for good, while `status` said `protected`.
 - **Found by** an independent review of the design, by a model.

@@ -1,4 +1,5 @@
 # MariaDB never synced its commits
+Area: The kernel and memory
 
 - **Showed.** With `--durability memory`, 20 to 29 of 200 confirmed commits were gone after a power cut of all three machines. The server had made no `fsync` for them, and natively made 203.
 - **Found by** an independent check of clients and real servers.

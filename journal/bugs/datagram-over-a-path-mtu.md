@@ -1,4 +1,5 @@
 # Datagrams just over a path's MTU never arrived
+Area: TCP and gateways
 
 - **Showed.** With 1,280 bytes on the way to a client, answers of 1,260 and 1,300 bytes were always lost. Larger ones, which we split ourselves, came.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # A hung program was never restarted while a thread retried a dead address
+Area: Commands and control
 
 - **Showed.** A server hung, and its metrics thread tried a silent address each 15 s. With `--on-unhealthy restart` it still hung after 7 minutes.
 - **Found by** an independent check of updates, by a model.

@@ -1,4 +1,5 @@
 # `rm` from a machine whose clock was ahead gave no grace
+Area: Commands and control
 
 - **Showed.** With 30 s of error, `rm` returned in 0.7 s. The program was deleted in its shutdown, and its client got neither its last answer nor an end.
 - **Found by** an independent review of the design, by a model.

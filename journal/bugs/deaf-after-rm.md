@@ -1,4 +1,5 @@
 # After a large `rm`, a node followed no assignment for minutes
+Area: Commands and control
 
 - **Showed.** After one `rm` of 40 services, a node still had 36, and the next `run` failed.
 - **Cause.** For each batch of changes the node went over all its services in turn. Each that was gone by then cost a second, in asking for a spec that nobody gave out.

@@ -1,4 +1,5 @@
 # A plain `start` cut short the grace of a stop
+Area: Commands and control
 
 - **Showed.** A program needed 20 s to save, and was stopped with `--grace 60`. A `start` 3 s later had it killed after 10 more, and all that it had confirmed was lost. No fault was needed.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # The upgrade moved `/dev/shm` to another device under a running program
+Area: The kernel and memory
 
 - **Showed.** A file there no longer had the device and inode that the program knew it by.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # `dev down` left what `dev exec` had started
+Area: Commands and control
 
 - **Showed.** A command started by `dev exec` outlived `dev down`, and kept its machine's network alive. It was found while looking into a check from outside, which had twice seen one process in a node's or gateway's network after `dev down`.
 - **Cause.** `dev down` ends the cluster's control group, and `dev exec` joined only its network.

@@ -1,4 +1,5 @@
 # Nearly every drain dropped datagrams
+Area: TCP and gateways
 
 - **Showed.** memcached got 500 requests a second over UDP. Three drains lost 4 to 40 of them.
 - **Found by** an independent check of the gateways, by a model.

@@ -1,4 +1,5 @@
 # A drain broke off a copy out of a service
+Area: Commands and control
 
 - **Showed.** `cp` and `dump` of 60 MB over a slow link failed with "broke off: try again" when the sending node was drained. Nothing was lost.
 - **Found by** an independent check of the operator's tools, by a model.

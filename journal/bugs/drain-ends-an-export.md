@@ -1,4 +1,5 @@
 # A drain ended an export
+Area: Commands and control
 
 - **Showed.** With no fault, `export` failed with "damaged or cut off" when the node that was sending it was drained. It wrote no file.
 - **Found by** an independent check of the operator's tools.

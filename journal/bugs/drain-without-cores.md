@@ -1,4 +1,5 @@
 # Drains of a full cluster stall when the host takes its cores away
+Area: Commands and control
 
 - **Showed.** `drains::draining_each_node_of_a_full_cluster_of_six_harms_no_client` once waited 4.07 s, with p99 at 1.96 s, while the host withheld 710 s of 16 cores in 143 s. That run's logs were not examined.
 - **Reproduced,** with the same 48 services and load, on eight cores of a virtual machine. A real-time loop on each core took a share of it, in random bursts of 20 ms on average. That stands in for a hypervisor, and may differ from one.

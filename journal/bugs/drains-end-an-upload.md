@@ -1,4 +1,5 @@
 # `cp` and `update --copy` failed if two nodes were drained during the upload
+Area: Commands and control
 
 - **Showed.** "can't send files to s (n3 has no replica of that service), and nothing has changed", though no machine had failed.
 - **Found by** an independent check of recovery, by a model.

@@ -1,4 +1,5 @@
 # A drill deleted production's backups
+Area: Commands and control
 
 **How it showed.** Two clusters shared a folder. The second restored a service as a drill, and ran its usual `backup --keep 3`. That deleted all three of the first
 cluster's backups. The first cluster's `restore --accept-loss` then took the drill's state: 1 of 3 saved bookings. An independent check of operating a fleet, by a model, found it.

@@ -1,4 +1,5 @@
 # A link's bounce took routes away for good
+Area: TCP and gateways
 
 - **Showed.** After `ip link set eth0 down` and `up`, the machine of `route` reached no service. A gateway whose TUN device had bounced forwarded nothing, and stayed `fit`.
 - **Found by** an independent check of clients, by a model.

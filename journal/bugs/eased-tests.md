@@ -1,4 +1,5 @@
 # Tests that had been eased, or did not check what they were cited for
+Area: Testing
 
 - **Showed.** By reading each change to a test since d2666eb, and each "checked by" of the promises.
 - **Cause.** A limit or a load was moved after a failure, or a test stopped short of its promise.
@@ -14,7 +15,7 @@
 | `connect` retried after any error | Only while nothing listens. |
 | A hung supervisor passed for a hung program | It must notice when that program is killed (`confinement::*scribbling*`). |
 | Where `cpuid` can't be trapped, tests checked the opposite | They are listed as ignored. |
-| The window at "4 MB or more", and a long path at 800 ms and 7 MB/s | Exactly 5 MB, and 700 ms at 9 MB/s. The 350 ms of before d25ece9 [were given up for throughput](../runs/restart-and-copy-stalls.md). |
+| The window at "4 MB or more", and a long path at 800 ms and 7 MB/s | Exactly 5 MB, and 700 ms at 9 MB/s. The 350 ms of before d25ece9 [were given up for throughput](restart-and-copy-stalls.md). |
 | Nothing used `O_SYNC`, `O_DSYNC`, `RWF_SYNC` or `msync` | `syncing::*` |
 | `--memory` and `--disk` unchecked after a move | `limits::the_limits_on_memory_and_disk_*` |
 | A repeated `cp`, `kill` or `update` looked like one, and none was interrupted | `life::inside::a_signal_a_copy_and_an_update_*`, `a_copy_that_is_interrupted_*` |

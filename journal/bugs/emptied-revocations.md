@@ -1,4 +1,5 @@
 # An emptied list of the revoked cleared everyone
+Area: Security
 
 - **Found by** an independent check of the guards, by a model.
 - **Showed.** A daemon whose `revoked` had been cut to no bytes started with an empty list, though the copy beside it was sound. Without etcd it then admitted revoked keys.

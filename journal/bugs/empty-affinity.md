@@ -1,4 +1,5 @@
 # A lower `--cpus` left a pinned thread with no CPU
+Area: The kernel and memory
 
 - **Showed.** A program had pinned itself to its third CPU. After `update --cpus 1`, `sched_getaffinity` gave it an empty set, and `getcpu` a CPU that was gone. After a rise it seemed to have asked for all the new ones.
 - **Found by** an independent check.

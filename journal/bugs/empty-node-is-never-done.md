@@ -1,4 +1,5 @@
 # `maintain --done` never returned for a node with no replica
+Area: Commands and control
 
 - **Showed.** It printed "it is down" for ever, of a node that was up.
 - **Found by** an independent check of the operator's tools, by a model.

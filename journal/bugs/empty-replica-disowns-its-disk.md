@@ -1,4 +1,5 @@
 # A replica that began before its volume was mounted disowned that volume
+Area: Replication
 
 - **Showed.** After a power cut, two or three nodes started before their volumes were there, and [again on those](volume-mounted-late.md). The service held until a loss was accepted, beside three sound disks.
 - **Found by** an independent check of that fix.

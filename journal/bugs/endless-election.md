@@ -1,4 +1,5 @@
 # Beside slow disks, no election ever ended
+Area: Replication
 
 - **Showed.** An independent check of the fixes gave two disks syncs of 700 ms, or one of 2 s, and killed or drained the primary. The service held until the disks were quick again, with a new term every 1.2 s.
   A [handover for a disk that hangs](hung-disk.md) led a service in memory into the same state.

@@ -1,4 +1,5 @@
 # An image's health check had no bound on its length
+Area: Security
 
 - **Found by** an independent check of the guards, by a model.
 - **Showed.** A service whose image had a `HEALTHCHECK` of 3 MB had no verdict after 10 s, and no reason for that.

@@ -1,4 +1,5 @@
 # A whole upload looked broken after a long outage
+Area: TCP and gateways
 
 - **Showed.** A client sent its request and closed. After a power cut of 150 s it had forgotten the connection, and answered the service's FIN with a reset. The program read all of the bytes, and then `ECONNRESET` in place of the end.
 - **Cause.** Only a reset in CLOSE-WAIT was kept from readers. On Linux, once the peer's FIN has come, no later error reaches a reader: neither a reset in another state, nor a timeout.

@@ -1,4 +1,5 @@
 # Other errors were taken for "there is none"
+Area: Disks and files
 
 - **Found by** an independent review of the design, by a model, and then by a search of the cluster's crates. None was seen to happen.
 - **Cause and fix.**

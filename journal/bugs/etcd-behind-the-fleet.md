@@ -1,4 +1,5 @@
 # A wiped or restored etcd cut services off, deleted their copies and gave their addresses away
+Area: Commands and control
 
 - **Showed.** After a restore, a service that had moved since got no traffic. One whose backups had moved lost both of them. `stop` said "is stopped", and did nothing. After a wipe, the next `run` took a running service's address.
 - **Cause.** Nothing compared etcd with the fleet. Gateways took older routes. The controller changed the old record until its generation passed the true one. Free addresses came from etcd alone.

@@ -1,4 +1,5 @@
 # An etcd that was full once stopped all repairs for good
+Area: Commands and control
 
 - **Showed.** After etcd had passed its quota and been compacted, a lost copy was never replaced, and `status` gave no cause.
 - **Cause.** etcd keeps its alarm until someone lifts it. The probes ignored alarms.

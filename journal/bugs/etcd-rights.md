@@ -1,4 +1,5 @@
 # Any certificate could read and write all of etcd
+Area: Security
 
 - **Showed.** A revoked monitor read a service's environment, wrote its tombstone, so that all three copies were deleted, and stopped the
   control plane with an alarm. One key written in a wiped etcd kept its rights turned off for good.

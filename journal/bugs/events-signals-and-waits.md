@@ -1,4 +1,5 @@
 # inotify, signals' information, and calls that were told not to wait
+Area: The kernel and memory
 
 An independent check of programs, by a model, found one wrong answer in each. So each kind was gone through whole, with a table of cases that Linux judges: `every_event.c`, `signal_information.c` and `no_wait.c` in `tests/syscalls`.
 Of their 36 cases, 23 failed on release 0.3.

@@ -1,4 +1,5 @@
 # `exec` succeeded though it had cut its command short
+Area: Commands and control
 
 - **Showed.** A script that began with `exec > >(sort | tee FILE)` gave none of its lines, with status 0. `exec ... | head -1` hung up on the command, and exited with 0.
 - **Found by** an independent check of the operator's tools, by a model.

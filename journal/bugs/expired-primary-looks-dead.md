@@ -1,4 +1,5 @@
 # `status` said `holding` of a service whose primary had an expired certificate
+Area: Commands and control
 
 - **Showed.** Clients were served, by old connections. `status` blamed a silent node, and `rm` would have given the program no `SIGTERM`.
 - **Found by** an independent check of the operator's tools.

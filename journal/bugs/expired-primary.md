@@ -1,4 +1,5 @@
 # A primary with an expired certificate was kept, and took in no replica
+Area: Commands and control
 
 - **Showed.** One node's certificate expired. A backup rebooted and could not rejoin; a minute later the other did, and the service held until `renew`. A dead node in its place was survived.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # Placements' signatures expired with a certificate that had been renewed
+Area: Security
 
 - **Showed.** The control daemons were renewed in time, their old certificates expired, and then etcd was lost. `reclaim` refused every service that had not moved since, and advised revoking a sound node.
   Gateways with new disks got no route.

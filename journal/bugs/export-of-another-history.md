@@ -1,4 +1,5 @@
 # An export could show a history that the service had given up, or would
+Area: Replication
 
 - **Showed.** After `recover --trust-disks` on an old disk, `export` took the copy that the service had gone on without, and said nothing. And an export could have epochs that no witness knew of,
   which a majority with one old disk would then forget.

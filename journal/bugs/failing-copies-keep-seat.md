@@ -1,4 +1,5 @@
 # A backup whose copies always failed was never replaced
+Area: Replication
 
 - **Showed.** No TCP reached a backup that had fallen behind. `status` said "copying (0%)" for good, beside an idle node.
 - **Found by** an independent check of replication, by a model.

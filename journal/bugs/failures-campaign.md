@@ -1,4 +1,5 @@
 # Failures that the campaign found
+Area: Replication
 
 - **Problem.** Random faults under load showed resets and long stalls that no other test had.
 - **Choice.** Trace each to its cause, in the system or in the checker.

@@ -1,4 +1,5 @@
 # What other projects' tests found in the new sandbox
+Area: The kernel and memory
 
 - **Problem.** The conformance suites had not run since the kernel moved, and no test ran a release build.
 - **Choice.** Run them, stress-ng and stock servers on a release build, plain and with restores.

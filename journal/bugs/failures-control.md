@@ -1,4 +1,5 @@
 # Failures found in the control plane
+Area: Commands and control
 
 - **Problem.** Services that never started, false reports of holding, and a gateway that could not restart.
 - **Choice.** Found a group only after its placement is known, look twice before reporting, and wait for ports.

@@ -1,4 +1,5 @@
 # What the tests of power cuts and disks found
+Area: Disks and files
 
 - **Problem.** The tests of power cuts and bad disks passed at once, which proves little.
 - **Choice.** Put in bugs by hand to see them fail, and read the code beside them.

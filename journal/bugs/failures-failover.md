@@ -1,4 +1,5 @@
 # Failures found by the failover tests
+Area: Replication
 
 - **Problem.** The failover tests showed stalls of over 3 s.
 - **Choice.** Copy large system files on another thread, before the call that opens them returns.

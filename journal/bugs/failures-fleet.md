@@ -1,4 +1,5 @@
 # Failures in drains and at the ports
+Area: Commands and control
 
 - **Problem.** Drains stuck behind a slow disk or a primary without etcd, and a rack's return moved replicas twice.
 - **Choice.** Try successors in turn, let backups pass on the controller's wishes, and move replicas only to the emptiest nodes.

@@ -1,4 +1,5 @@
 # Failures found in the node
+Area: Replication
 
 - **Problem.** Slow cuts starved the program, `cp` missed recent writes, and a node with a primary could not be paused.
 - **Choice.** Bound the share of time in cuts, commit before copying, and count waiting threads as still.

@@ -1,4 +1,5 @@
 # What real programs found
+Area: The kernel and memory
 
 - **Problem.** Real programs need things that no test in C had asked for.
 - **Choice.** Run Go, Redis's own suite and Debian's servers, and mend what they meet.

@@ -1,4 +1,5 @@
 # Failures that the simulator found
+Area: Replication
 
 - **Problem.** Rare orders of events can stall or split a group.
 - **Choice.** Search for them with many seeds of the simulator.

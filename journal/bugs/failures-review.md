@@ -1,4 +1,5 @@
 # Failures found by reading
+Area: Replication
 
 - **Problem.** The simulator doesn't reach the kernel, the image or the disk.
 - **Choice.** Read them for state that is missing from an epoch, and for a machine's faults that pass for the program's.

@@ -1,4 +1,5 @@
 # Failures found in the sandbox
+Area: The kernel and memory
 
 - **Problem.** With 400 runnable processes, a program made no progress.
 - **Choice.** Keep more host processes, and give a new one a longer first turn.

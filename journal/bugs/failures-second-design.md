@@ -1,4 +1,5 @@
 # What an independent check of the second design found
+Area: Replication
 
 - **Problem.** The sandbox, the links, the budget and the jail all changed at once, and the promises had been checked only before that.
 - **Choice.** Have a model that wrote none of it run campaigns on virtual machines, and a checker of their own across five separate nodes.
@@ -107,10 +108,10 @@ Once, `run` was refused for lack of nodes just after `nodes` had shown all four 
 
 - With Redis saving 200 MB, one connection is silent for 3.5 to 10.7 s in a third of the rounds, while requests are answered.
   It looks like the child that holds a closed connection open. That is not confirmed.
-- After a long outage, loading the image and serving the backlog took 3.4 to 6.6 s. [Measured again](../runs/two-stalls.md).
+- After a long outage, loading the image and serving the backlog took 3.4 to 6.6 s. [Measured again](two-stalls.md).
 - With one backup paused and the other's syncs 120 ms slow, the budget held `dispatch` below 4,000 requests a second after it had written a large file.
   Single connections then waited 2.6 s and more with no failover, and 3.5 and 4.7 s across one. The test of a deaf primary lost its slow disk when it failed so, which made it easier and mended nothing.
   That setup is back as a test of its own, which fails with waits of 3.9 to 6.5 s, and is ignored until this is mended. The budget's window is the first suspect.
-  It was, and [is mended](../runs/restart-and-copy-stalls.md).
+  It was, and [is mended](restart-and-copy-stalls.md).
 - `campaign --seed 2 --faults 20 --only gateway` fails `stall`, after seconds with no gateway at all. In one case (3.16 s, twice in two runs) the client's resend went to the dead gateway, a millisecond
   before the router knew better. In the other (6 s, once) a Linux client sent new data for 5 s, had it all acknowledged by SACK, and did not resend the hole before it. Why is not known.

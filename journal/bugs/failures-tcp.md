@@ -1,4 +1,5 @@
 # Failures found in TCP
+Area: TCP and gateways
 
 - **Problem.** Our TCP sent a second FIN, resent too early, and reset a connection that had closed in order.
 - **Choice.** Find such bugs with scripts of segments, and with two stacks under loss.

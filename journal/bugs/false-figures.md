@@ -1,4 +1,5 @@
 # One false figure ended every control daemon
+Area: Security
 
 - **Showed.** A program overwrote its kernel's count of bytes in files. All control daemons aborted, and again at each start, since the figure was in
   etcd. A smaller lie made three nodes count as full. A node's record did the same, and a replica's counters ended its node's daemon.

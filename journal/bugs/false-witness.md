@@ -1,4 +1,5 @@
 # A gateway's stolen key could hold any service
+Area: Security
 
 - **Showed.** One datagram with a later term, from the key of a listed gateway, made a healthy service release nothing more. That was written to its disks, so only
   `recover --accept-loss` ended it, which resets every connection. Any gateway's key can have itself listed.

@@ -1,7 +1,8 @@
 # A failover beside a far backup that is copying takes over 3 s
+Area: Replication
 
 - **Showed.** The primary dies just as the only other copy, 200 ms away, begins to copy what it missed. Clients waited 3.1 to 3.5 s in 3 runs of 11, and the test was then moved to 150 ms.
-- **Cause.** Nothing commits until the copy has ended. It, the election and the clients' backlog each take several round trips. [Earlier work](../runs/restart-and-copy-stalls.md#a-far-backup-that-is-copying) brought it down from 6 s.
+- **Cause.** Nothing commits until the copy has ended. It, the election and the clients' backlog each take several round trips. [Earlier work](restart-and-copy-stalls.md#a-far-backup-that-is-copying) brought it down from 6 s.
   The idle link's window began at 1 MB, and being paced it grew by only six tenths in a round trip, so 26 MB took seven. And the backup dropped the entries that the new primary sent during the copy, and had to ask for them again.
 - **Fix.** The source of a far copy opens its window to 8 MB, unless that link has ever been found full. A backup keeps up to a window of the entries that come during a copy, and takes them after it, as if they had been late.
 - **Result.** At 150 ms the copy takes 0.7 s where it took 1.2 to 1.5, and the promotion comes after 1.15 s where it came after 1.8 to 2.0. On four cores clients waited 1.6, 1.7 and 2.0 s, and at 200 ms 2.1 and 2.4 s. While the machine's host took a fifth of its time they waited 2.9 s at 150 ms.

@@ -1,4 +1,5 @@
 # One client's fatal input holds the service for all
+Area: Replication
 
 - **Showed.** A server ends its own host process when one client sends a certain letter. Every new primary then fails within milliseconds, and another client gets no answer.
   No input is known that does this to an ordinary program: it would take a bug in our kernel.

@@ -1,4 +1,5 @@
 # A write could be missed if its page's fault was logged after its window had closed
+Area: The kernel and memory
 
 - **Found by** an independent check by a model, which read the write tracking beside Linux's way through a fault. No running program has shown it.
 - **Cause.** At the first write to a shared page, Linux lets go of the mapping's lock before it counts and logs the fault. So an unmapping can return first, and we then read logs that lack the page.

@@ -1,4 +1,5 @@
 # A FIFO's reader can see an end before its writer has begun
+Area: The kernel and memory
 
 - **Showed.** A writer waited in `open`, and was stopped. A reader then opened the FIFO and read its end, where Linux waits. The same happened if the writer had run out of descriptors meanwhile.
 - **Cause.** A writer that waits lets a reader's `open` return, but has no open file until it runs again.

@@ -1,4 +1,5 @@
 # A waiting `open` lost its FIFO, and a waiting `sendfile` its place
+Area: The kernel and memory
 
 - **Showed.** A FIFO was renamed while a writer waited in `open`. A reader came by the new name, and the writer made a regular file under the old one and wrote there.
   And when another thread moved a file's position while `sendfile` waited for its client, the client got the file's start twice, and never its end.

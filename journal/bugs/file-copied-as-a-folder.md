@@ -1,4 +1,5 @@
 # `cp NAME:FILE/. OUT` made an empty folder
+Area: Commands and control
 
 - **Showed.** It succeeded, and copied nothing.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A node fetched one shared file twice
+Area: Disks and files
 
 - **Showed.** n8 received 69 MB for a file of 32 MB, in two whole runs of the suite.
 - **Found by** `scale::a_file_that_many_services_share_*`. An independent check of the design, by a model, found the cause.

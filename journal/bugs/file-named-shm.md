@@ -1,4 +1,5 @@
 # A file named `/dev/shm` could hang the kernel on every machine
+Area: The kernel and memory
 
 - **Showed.** A program put a file in the place of `/dev/shm`, unlinked it while it was open, and called `fstat`. That never returned, after a failover either, and no client was served.
 - **Found by** an independent check of the core, with a fuzzer of calls.

@@ -1,4 +1,5 @@
 # A job that has finished well stops the rollouts of its file
+Area: Commands and control
 
 - **Showed.** A job listened while it ran, got a label, and exited with 0. `apply` then refused to change another service: "job has failed since its update". It did not before cf4b9079.
 - **Found by** an independent check of commands, by a model.

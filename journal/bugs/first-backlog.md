@@ -1,4 +1,5 @@
 # A new primary's backlog waited for windows that had not opened
+Area: TCP and gateways
 
 - **Showed.** A whole run of the tests found it. `lagging::a_backup_that_must_copy_*::full_size` waited 3.2 s once: the new primary began after 1.2 s, and was then held back by its only backup, whose flushes took 50 ms.
   That wait did not come again in ten runs on free cores or beside one busy loop. Traces of each cut, commit and flush showed where this test and its neighbours lose time.

@@ -1,4 +1,5 @@
 # An update put a folder in the place of the program's link
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** The program had moved `/app/data` away, and left a link or a file. A release added a script to that folder, and gave the folder another mode or owner. With no `--overwrite`, a new folder took the name, and the 21st synced row was answered as the first.

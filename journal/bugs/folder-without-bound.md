@@ -1,4 +1,5 @@
 # On a saturated disk, a replica's folder had no bound
+Area: Disks and files
 
 - **Showed.** One `bench alone --test neighbours` never ended, and wrote 28 GB: 470 MB for each replica of 17 MB. etcd, on the same disk, stopped answering.
 - **Reproduced** with two such writers on three nodes, on ext4 in memory whose writes were limited to 100 MB/s. After 47 s the folders had 297 to 407 MB, and were growing.

@@ -1,4 +1,5 @@
 # `logs -f` took a wiped etcd for a removal
+Area: Commands and control
 
 - **Showed.** With etcd wiped while the service's nodes were down, it ended with status 0.
 - **Found by** an independent check of an earlier fix to `logs -f`.

@@ -1,4 +1,5 @@
 # `logs -f` exited with 0 when its service was recovered
+Area: Commands and control
 
 - **Showed.** It had 18 lines of 79, and the program went on.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # `logs -f` lost four seconds of output in a failover
+Area: Commands and control
 
 - **Showed.** At 4,000 lines of 200 bytes a second, 13,700 to 15,800 of 40,000 lines never came when the primary was killed.
 - **Found by** an independent check by a model.

@@ -1,4 +1,5 @@
 # `logs -f` ended in silence when nobody answered
+Area: Commands and control
 
 - **Showed.** With the control daemons down and the service's nodes silent for 3 s, it ended with status 0, and the rest of the log was never shown.
 - **Found by** the check of the promises, under random faults.

@@ -1,4 +1,5 @@
 # A second client with the same address and port could end the first's handshake
+Area: TCP and gateways
 
 - **Showed.** By reading. If the second SYN came just after a failover, or before the first was answered, the SYN-ACK went to the second machine. Its reset had the right number, and was believed.
 - **Cause.** Only the primary knew which gateway a connection had come by, and a new one knew nothing.

@@ -1,4 +1,5 @@
 # A program that forges its kernel's figures gets more memory with each restore
+Area: Security
 
 - **Showed.** A program that kept writing over the page limit that its kernel shows touched 96 MB under `--memory 32M`, across restores. With none it was killed.
 - **Cause.** The supervisor believed that figure up to `--memory` plus what the image held at the restore (`sandbox/src/life.rs`). It must allow something,

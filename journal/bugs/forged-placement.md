@@ -1,4 +1,5 @@
 # One replica's forged placement made its neighbours fail over without end
+Area: Security
 
 - **Showed.** A replica told its daemon of a later placement, in which the other nodes had other ports. Another service's term rose by about a
   hundred a second. The placement was saved on all three disks, and outlasted a restart.

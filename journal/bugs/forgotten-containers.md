@@ -1,4 +1,5 @@
 # A restarted gateway cut off its machine's containers that only listen
+Area: TCP and gateways
 
 - **Showed.** A container waited in Redis's `BLPOP`, behind a gateway with `clients = []`, which was restarted. Its job never came, if that was pushed meanwhile or after a later drain. In the end it was reset.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # A forgotten gateway could vouch for an old disk
+Area: Replication
 
 - **Showed.** In the simulator. A service's only gateway is cut off, forgotten and replaced. Then etcd and the primary die, and the backup that had kept up comes back with a disk from before the change.
   The old gateway returns and vouches for that disk and a third that lags. They went on without the answers that its successor let out.

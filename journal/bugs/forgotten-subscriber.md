@@ -1,4 +1,5 @@
 # With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed
+Area: TCP and gateways
 
 - **Showed.** A client subscribed with one datagram, and was sent one every 50 ms. Each gateway was restarted in turn. Then none came in 15 s, twice in two tries, while the service was `protected`.
   Without `--connect-to`, 297 came.

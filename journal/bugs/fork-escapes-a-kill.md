@@ -1,4 +1,5 @@
 # A child that was forked as its parent was killed lived on
+Area: The kernel and memory
 
 - **Showed.** `restart` of a forking server that outlasted its grace never ended. One child was left, and nothing listened.
 - **Found by** an independent check of the fix for servers behind start scripts.

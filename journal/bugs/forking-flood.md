@@ -1,4 +1,5 @@
 # A thousand connections stall a forking server
+Area: The kernel and memory
 
 - **Showed.** When 1,000 clients came at once, the last waited 15 to 31 s for its first answer, where Linux takes 0.07 s. When they all closed, the last waited 4 to 5 s, and so did a new client.
   Connections that were open already [waited for seconds](lock-behind-a-crowd.md) too.

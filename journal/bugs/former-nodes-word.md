@@ -1,4 +1,5 @@
 # Commands believed a node that had left a service, where nothing later was known
+Area: Security
 
 - **Showed.** A node is replaced while it is down. Then the control plane and the service's three nodes die, and that node comes back. `status` listed it as a member.
   `cp` and `export` took its old copy, with the warning that there is no majority, and `logs` with none. A node that lied would have been sent what `exec` and `cp` send. The same held after etcd was wiped.

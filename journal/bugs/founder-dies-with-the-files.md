@@ -1,4 +1,5 @@
 # A founder that died as its service went live left it `starting` for good
+Area: Disks and files
 
 - **Showed.** The founder was killed, paused or rebooted, or the power failed, just as it launched the program. No primary was ever elected, and `run` failed after 120 s. No answer had been released.
 - **Found by** an independent check of recovery, by a model.

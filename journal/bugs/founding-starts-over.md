@@ -1,4 +1,5 @@
 # A recovery or import never ended if its copies took a minute, or one disk failed
+Area: Replication
 
 - **Showed.** With 75 MB on links of 20 Mb/s, the controller discarded the successor after 10, 20 and 40 s, and the command gave up. So it did for 5 MB beside a disk that took no writes.
 - **Found by** an independent check of storage, by a model.

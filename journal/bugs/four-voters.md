@@ -1,4 +1,5 @@
 # One lost rack held a service that was growing or shrinking
+Area: Replication
 
 - **Showed.** During `update --replicas`, in three racks, it held until the rack came back.
 - **Found by** an independent check of the core, by a model.

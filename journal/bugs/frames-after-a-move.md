@@ -1,4 +1,5 @@
 # After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame
+Area: The kernel and memory
 
 - **Showed.** On AMD, a program whose frames had Intel's layout asked `cpuid` where zmm16 lies, and its handler changed other bytes. A plain return from a handler is right.
 - **Cause.** Frames keep [the layout of the launch](signal-frame-layout.md), or had Intel's if the image had no record of it. `cpuid` gives that of the present machine.

@@ -1,4 +1,5 @@
 # An aborted request undid a newer one that had lain in a frozen gateway
+Area: TCP and gateways
 
 - **Showed.** Clients of Redis wrote `old` through one gateway, aborted after 0.2 s, and had `new` confirmed through another, which was frozen for 1.2 s while the nodes were paused. 6 of 20 keys ended as `old`, as with e60a440.
   With no node at fault, a freeze of 0.6 s undid 3 writes if the first gateway had a queue of 0.9 s.

@@ -1,4 +1,5 @@
 # One full disk held a service after a power cut
+Area: Replication
 
 - **Showed.** All three machines lost power, and one came back with its disk full. `status` said that a primary was being elected, for as long as the disk stayed full. Had that machine stayed down, the other two would have gone on.
 - **Cause.** Its replica answered, so every rally waited for its pledge, which it could not save. If it was the one to lead the rally, nobody else began one.

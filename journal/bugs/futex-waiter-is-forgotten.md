@@ -1,4 +1,5 @@
 # A futex's waiter slept on after its owner had ended, or its file was first written
+Area: The kernel and memory
 
 - **Showed.** A waiter for an inheriting lock without a robust list never got it from a dead owner. A waiter in a read-only mapping of a copied file missed the wake-up of that file's first writer.
 - **Found by** an independent check of system calls, by a model. Reading then showed that two readers of such a file did not share a futex either.

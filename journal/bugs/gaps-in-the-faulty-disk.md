@@ -1,4 +1,5 @@
 # The tests' disks could not fail as real ones do
+Area: Testing
 
 - **Showed.** Every test passed, though [an unreadable sector](unreadable-sector.md) held a service, and a primary on [a really full disk](really-full-disk.md) could not be drained.
 - **Cause.** The faulty disk gave no error for a read, and was full only for a replica's store, never for its daemon. A local machine kept the host's boot id through a power cut, so its base files were trusted without a look.

@@ -1,4 +1,5 @@
 # The simulator and the models never tried two bad disks, deletions, or a recovery with machines gone
+Area: Testing
 
 - **Showed.** They passed with all of those broken. Two seeds in a million also stalled, by a fault of the toy TCP.
 - **Cause.** Storms ruined one disk, replicas deleted themselves, and the operator waited for every machine. The toy's timer doubled while its output was held.

@@ -1,4 +1,5 @@
 # Four gaps in what gateways and copies make of an old disk
+Area: Replication
 
 - **Showed.** Each was found by reading, and then played.
   1. A gateway that was forgotten while it was only cut off vouched for an old disk that knew nothing of its successor, and the answers that the successor had let out were lost.

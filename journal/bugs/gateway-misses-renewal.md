@@ -1,4 +1,5 @@
 # A gateway that was renewed in place never reached etcd again
+Area: Security
 
 - **Showed.** After an expiry and `renew`, a gateway forwarded and seemed fit, but made no new connection to etcd. So it vouched for nothing, and services held after a reboot beside a dead machine.
 - **Found by** an independent check of the operator's tools, by a model.

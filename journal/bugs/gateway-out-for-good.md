@@ -1,4 +1,5 @@
 # A gateway that lacked one service stayed out of the route for all
+Area: TCP and gateways
 
 - **Showed.** A gateway without etcd left the route when a new service was called, [as meant](unaware-gateway.md). Then the other gateway died. No client of any service got through until etcd was back.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # A gateway that had lost etcd believed any node
+Area: Security
 
 - **Showed.** etcd was paused for a second, and a node with no replica sent one datagram with a later term. The service then answered nobody, long
   after etcd was back, while `status` said `protected`. A node that only told the truth in that second stayed believed afterwards.

@@ -1,4 +1,5 @@
 # A power cut of the nodes was reported as the loss of all gateways
+Area: Commands and control
 
 - **Showed.** With every node off, `status` and `events` said that both gateways were down. Restarting them, as that invites, throws away what they can vouch for.
 - **Found by** the check of the promises.

@@ -1,4 +1,5 @@
 # A program was killed for the time in which we had held it
+Area: Commands and control
 
 - **Showed.** Both backups were away for 13 s just after `restart`. Redis, which needed a second to save, was killed as they returned, and started empty.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A grace ran out while the program waited for a core, and nothing said so
+Area: Commands and control
 
 - **Showed.** A last save took 2 s of a core, beside eight busy processes for each. `restart` killed it after 10 s, and said only "is restarted". Its count went from 20 to 0.
 - **Found by** an independent check of the documents' limits, by a model.

@@ -1,4 +1,5 @@
 # Another machine could take a connection's route by guessing its position
+Area: Security
 
 - **Showed.** A segment through a second gateway, with the client's address and ports and numbers that were 4 MB off, drew the service's next bytes there. To come that near takes 65,000 tries.
 - **Found by** review of [an earlier fix](stolen-route.md), and then shown on a bench.

@@ -1,4 +1,5 @@
 # Half an executable passed the rehearsal
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** `update --copy` took half of `redis-server`. The running program was ended, and the new one "could not start: Bad address".

@@ -1,4 +1,5 @@
 # Other threads saw a private mapping of a file half made
+Area: The kernel and memory
 
 - **Showed.** A thread that read memory got `SIGSEGV` while another mapped the same file over it, and zeros during `MADV_DONTNEED`.
 - **Cause.** A large writable mapping has no rights until it has been copied, in turns. `MADV_DONTNEED` zeroes and then copies, and the window stayed open.

@@ -1,4 +1,5 @@
 # A handover was ordered again every second
+Area: The kernel and memory
 
 - **Showed.** In the start of [a thousand real nodes](../runs/thousand-real-nodes.md), two machines lost 45% of their time to their hosts. One promoted 4,287 primaries in two minutes, where its share was 250.
   Services reached term 110. Their events said `took over again` every 1.2 s, two terms on each time.

@@ -1,4 +1,5 @@
 # A database's outage restarted programs that poll, or soon give up
+Area: Commands and control
 
 - **Showed.** Two programs answered 503 while their database was frozen for 60 s, and were restarted. One connected with a timeout of 250 ms, and one polled a socket without blocking.
 - **Found by** an independent check of updates, by a model.

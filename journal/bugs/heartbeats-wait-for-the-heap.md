@@ -1,4 +1,5 @@
 # A full machine fell silent, since its heartbeats waited for the heap's lock
+Area: Replication
 
 - **Showed.** In `drains::draining_each_node_of_a_full_cluster_of_six_harms_no_client`, on [cores that were mostly taken away](drain-without-cores.md). Nodes logged "heartbeats were held up", for up to 696 ms, though the thread had woken on time.
   Beyond 200 ms their peers suspected all of their busy primaries at once. In one run the three longest stalls, of 3.5 to 4.3 s, each had such a suspicion in their first second.

@@ -1,4 +1,5 @@
 # Most of ten processes starved for one `flock`
+Area: The kernel and memory
 
 - **Showed.** Two or three got all the turns, and others one in 6 s. The same happened to a token in a pipe.
 - **Cause.** When over eight were woken, the first eight were queued, and the ninth made its call on the spot. So it won, and the eight went back to sleep ahead of later ones.

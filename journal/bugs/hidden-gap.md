@@ -1,4 +1,5 @@
 # Late segments made a client forget a gap, and what only its own timer can mend
+Area: TCP and gateways
 
 - **Showed.** Against a scripted server, Linux sent new data for 4 s, and not the gap before it. After a time with no gateway at all, a client waits about as long again.
 - **Cause.** The first is ours. After the client's timeout, a gateway that had stood still delivered original segments. Our SACK of them made Linux undo the timeout (F-RTO), and leave the gap until the next.

@@ -1,4 +1,5 @@
 # A store that the host made for the program ended the tracking of its page
+Area: The kernel and memory
 
 - **Showed.** A counter was answered up to 50, the primary was killed, and the next answer was 3. The program had run `sidt` into the counter's page.
 - **Cause.** With UMIP the host's kernel carries out `sidt` and its kin. Its store lifts the page's protection, and an unprivileged fault log leaves out

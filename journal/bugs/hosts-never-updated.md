@@ -1,4 +1,5 @@
 # `update` never changed `/etc/hosts`
+Area: Commands and control
 
 - **Showed.** `update --copy hosts:/etc/hosts` restarted the program with the old file, and the log blamed the program for having changed it.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A hung canary passed after a failover
+Area: Commands and control
 
 - **Showed.** With `--healthy-for 4s`, a program that hung with no check could still pass, if its primary failed meanwhile.
 - **Found by** an independent check of rollouts, by a model, after [the first fix](../decisions/health.md#a-hang-that-a-failover-hid).

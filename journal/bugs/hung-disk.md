@@ -1,4 +1,5 @@
 # A primary whose disk hung stayed `protected`
+Area: Disks and files
 
 - **Showed.** An independent check of real file systems froze ext4 under a primary. Clients were served from the other two disks, but `status` counted three copies, and `drain`, `update` and `cp` did not end.
 - **Cause.** A primary judges its backups, and nobody judges its own disk unless a write fails. And a daemon saves each assignment before it passes that on, so the replica heard of no drain or update.

@@ -1,4 +1,5 @@
 # An idle gateway lost requests on a path that another had already left
+Area: TCP and gateways
 
 - **Showed.** Both gateways were cut off from the primary. 1.5 s later, 24 clients sent a request and a reset. With six clusters on three cores, one gateway's 10 to 15 requests were lost in 4 runs of 18. None had been acknowledged.
 - **Found by** `old_bytes::requests_before_a_reset_reach_a_primary_*`.

@@ -1,4 +1,5 @@
 # A brief power cut made a quiet service's timers late
+Area: The kernel and memory
 
 - **Showed.** An answer that was due after 80 s came after 100, when all nodes lost power for a moment at 70. In half an hour with six such cuts, quiet services lost 113 to 279 s.
 - **Found by** an independent check of clients' records against the promises, by a model.

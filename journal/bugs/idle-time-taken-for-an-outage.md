@@ -1,4 +1,5 @@
 # A drain made an idle service's timers late
+Area: The kernel and memory
 
 - **Showed.** An answer that was due after 70 s came after 102, when the node was drained at 62.
 - **Found by** an independent check of the gateways, by a model.

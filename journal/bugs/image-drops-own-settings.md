@@ -1,4 +1,5 @@
 # A new image took the place of the operator's own settings
+Area: Commands and control
 
 - **Showed.** A service ran with `-e DATA=/data`, which was also its image's default. `update --image` gave it the new image's folder, and clients found an empty database.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A restarted backup with a slow disk never caught up
+Area: Replication
 
 - **Showed.** A backup whose syncs took 150 ms was restarted under 200 requests a second. It copied the image at once, and stored nothing more. The service stayed `degraded` until the load ended, in 8 runs of 8.
 - **Found by** an independent check of the core.

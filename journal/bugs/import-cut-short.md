@@ -1,4 +1,5 @@
 # A `run` or `import` whose first node failed never finished
+Area: Commands and control
 
 - **Showed.** The first node of an `import` lost power just after the file had arrived. The service stayed `starting`, and `status` blamed three sound disks.
   So did a `run` whose first node rebooted or died within 0.2 s of the order, or whose first replica's process failed once. It said that the service would get its copies when it could.

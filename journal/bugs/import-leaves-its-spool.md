@@ -1,4 +1,5 @@
 # A power cut in an import left the service's memory in a file
+Area: Disks and files
 
 - **Showed.** A file `.tmp*` stayed in the node's folder after `rm` and a restart.
 - **Found by** an independent review of the design, by a model.

@@ -1,4 +1,5 @@
 # An export could name another service's files
+Area: Security
 
 - **Showed.** By the code: `import` believed the spec in the file, which a replica wrote, and nodes grant a service the base files that its spec
   names.

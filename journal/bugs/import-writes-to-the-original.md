@@ -1,4 +1,5 @@
 # An imported copy sent its own datagrams to the original
+Area: TCP and gateways
 
 - **Showed.** A server passed updates to its own worker, by a UDP socket that was connected to its own address. After `export` and `import`, the original counted the copy's ten updates.
 - **Found by** an independent check of the operator's tools, by a model.

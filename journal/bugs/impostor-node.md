@@ -1,4 +1,5 @@
 # Commands followed any node's claim to a service
+Area: Security
 
 - **Showed.** A node that had no part in a service said that it held a later placement, with itself in it. With the control plane down, or after etcd had lost the record,
   `status` listed that node, and `exec`, `cp` and `export` would have asked it. It could do the same with a made-up service of the same name. It also blocked `reclaim`, which then advised trusting it.

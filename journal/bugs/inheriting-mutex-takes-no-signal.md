@@ -1,4 +1,5 @@
 # A thread that waited for an inheriting mutex ran no handler
+Area: The kernel and memory
 
 - **Showed.** `setgid` hung for as long as the mutex was held.
 - **Cause.** The wait deferred signals, since it must never fail with `EINTR`.

@@ -1,4 +1,5 @@
 # inotify reported a hard link under another name
+Area: The kernel and memory
 
 - **Showed.** A write through a file's second name was reported under the first, in that one's directory.
 - **Found by** an independent check of system calls, by a model. A comparison with Linux added missing events: for `fallocate`, listing a directory, `execve`, using a FIFO, and a file that has lost its name. Setting only one time gave `IN_ATTRIB`.

@@ -1,4 +1,5 @@
 # Datagrams that were sent with `UDP_SEGMENT` left as one
+Area: The kernel and memory
 
 - **Showed.** A `sendmsg` of 3,000 bytes that asked for datagrams of 1,000 succeeded, and its peer got one of 3,000.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # Junk from many ports crowded out a client's lost segment
+Area: TCP and gateways
 
 - **Showed.** By reading, and then in the test. Segments that are never acknowledged took all 256 places of each retry, and pushed others out of the room. A real client was left to its own timer.
 - **Cause.** Retries and evictions went by age alone, and each new flow got a place.

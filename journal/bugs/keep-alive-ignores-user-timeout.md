@@ -1,4 +1,5 @@
 # Keep-alive ignored `TCP_USER_TIMEOUT`
+Area: TCP and gateways
 
 - **Showed.** With two keep-alives a second apart and a user timeout of 60 s, an idle client that was out of reach for 6 s was reset. Linux keeps it.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # `reclaim --keep` said "is kept", and then deleted the service
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** A service's nodes lost power during the grace of `rm`, and came back to a wiped etcd. Within 10 s of `reclaim --keep ID` every copy was gone, and so was a namesake's. No release had this.

@@ -1,4 +1,5 @@
 # `backup --keep` deleted the only good backups
+Area: Commands and control
 
 - **Showed.** During `rm`, a backup of the dying program replaced the good one. And a new service with a removed one's name pruned all of that one's.
 - **Found by** an independent check of backups, by a model.

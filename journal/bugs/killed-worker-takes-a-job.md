@@ -1,4 +1,5 @@
 # A killed worker took one more job
+Area: The kernel and memory
 
 - **Showed.** A worker was stopped in `accept`, `read`, `msgrcv` or `semop`. Work came, and then `SIGKILL`. The work was gone with it, where Linux leaves it for the next worker.
 - **Found by** an independent check of system calls, by a model.

@@ -1,4 +1,5 @@
 # Storing a large base file held up commits for seconds
+Area: Replication
 
 - **How it showed.** `the_first_open_of_a_huge_system_file_holds_up_nothing_else` had a request wait 3.09 s. For the 25 s in which three nodes stored a file of 2 GB, the median wait was 1.1 s.
 - **Cause.** The file went into the page cache as fast as it could be read, and reached the disk in bursts of hundreds of megabytes. Each flush of a log queued behind one.

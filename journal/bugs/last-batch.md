@@ -1,4 +1,5 @@
 # Damage to a log's last batch passed for a torn write
+Area: Disks and files
 
 - **Showed.** One flipped byte in the last batch that a replica had synced, and it started without those entries, and without knowing that it lacked any.
 - **Cause.** Only a later batch proved that an earlier one had been whole.

@@ -1,4 +1,5 @@
 # Clients that connected as SYN cookies ended were never answered
+Area: TCP and gateways
 
 - **Showed.** The backups paused for 2 s near the end of a listener's 10 s of cookies. About 46 clients connected, sent a request, and heard nothing.
 - **Found by** an independent check of the network's paths, by a model.

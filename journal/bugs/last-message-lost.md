@@ -1,4 +1,5 @@
 # A System V message for a sleeping receiver could be lost or stolen
+Area: The kernel and memory
 
 - **Showed.** A process sent a last message and removed the queue. In 18 to 20 tries of 20, the receiver that slept in `msgrcv` got `EIDRM`. A later `msgrcv` could also take the message first.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,7 @@
 # The last open losses
+Area: TCP and gateways
+
+**In short.** Three misorders, three lost last requests, two damaged blocks, and two clocks that jump.
 
 Earlier checks had left [three misorders](queues-of-one-gateway.md) that were found by reading, [three losses of a last request](lost-last-requests.md), one of [a log's last batch](../runs/checks-of-0.4-disks.md), and one of [the archive](../runs/check-archive.md).
 

@@ -1,4 +1,5 @@
 # A system file that is first opened after a move came from the new machine
+Area: Disks and files
 
 [One tree for each service](../decisions/one-tree.md) has mended this. What follows is what was done and tried before that.
 

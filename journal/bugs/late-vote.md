@@ -1,6 +1,7 @@
 # A failover waited twice for a voter's busy disk
+Area: Replication
 
-- **Showed.** `lagging::*_beside_a_slow_disk_*::full_size` failed 3 runs of 8 on a busy disk, with [3.0 to 3.8 s](../runs/restart-and-copy-stalls.md#where-the-seconds-go-in-the-two-tests-nearest-their-limit).
+- **Showed.** `lagging::*_beside_a_slow_disk_*::full_size` failed 3 runs of 8 on a busy disk, with [3.0 to 3.8 s](restart-and-copy-stalls.md#where-the-seconds-go-in-the-two-tests-nearest-their-limit).
 - **Causes.** The voter had just copied 67 MB, and its vote reached the disk only after that image, which took about sixty flushes: one for each megabyte of files, and for each four of memory.
   The vote said how long old leases would still run when it was cast, and the candidate counted that from its arrival. And the deaf primary was noticed only after 800 ms, since the time was counted in slow heartbeats.
 - **Fix.** A vote or a pledge that has waited for the disk gets its leases' time as it leaves. An image that the log waits for is flushed every 16 MB.

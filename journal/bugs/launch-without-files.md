@@ -1,4 +1,5 @@
 # A new service's backups were elected before they had its files
+Area: Disks and files
 
 - **Showed.** On a host that was short of CPU, two replicas failed with "can't read the list of files". The same round had a stall of 3.06 s. Its record was lost, so that is unexplained.
 - **Found by** `campaign::random_faults_break_no_promise_with_the_durabilities_swapped::full_size`, once.

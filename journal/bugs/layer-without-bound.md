@@ -1,4 +1,5 @@
 # An image's layer could unpack without bound
+Area: Security
 
 - **Showed.** By the code: a small compressed layer could fill the operator's disk.
 - **Cause.** Only sparse members were bounded.

@@ -1,4 +1,5 @@
 # A new leader whose image lagged behind its log held the service, or spun
+Area: Replication
 
 - **Showed.** In the simulator, once it drew backlogs of files (`--files`), about one seed in 1,500 stalled long after every fault was repaired. In another, a replica polled without pause.
 - **Cause.** A leader that waited for its disk stepped down in the moment that it was elected, before it had passed its log on. The other copy then lacked entries, and got no vote.

@@ -1,4 +1,5 @@
 # Secrets reached the audit log, a temporary folder and cores
+Area: Security
 
 - **Showed.** `update` wrote a health check's command, with its password, to a node's audit log. Any user could read an image while it was pulled.
   Cores had pages that were marked `MADV_DONTDUMP`, and a process that had changed its user left one, which the new user owned.

@@ -1,4 +1,5 @@
 # What an `exec` had left running kept a dead service `protected`
+Area: Commands and control
 
 - **Showed.** After `exec kv -- sh -c 'sleep 1000 &'`, Redis ended with status 0. Clients were refused, and `--restart always` did nothing.
 - **Found by** an independent check of the operator's tools.

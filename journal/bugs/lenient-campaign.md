@@ -1,4 +1,5 @@
 # A campaign passed though copies differed and commands failed
+Area: Testing
 
 - **Showed.** With `SkipDirtyPage` and no failover, a campaign whose logs had hundreds of the scrub's findings ended well.
 - **Cause.** Its checker read the logs only for panics. A failed command was printed and forgotten, a refused drain was dropped, and any failure of a replica was excused beside a full or failing disk.

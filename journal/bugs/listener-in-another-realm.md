@@ -1,4 +1,5 @@
 # After a failover, a UDP listener heard nothing more
+Area: TCP and gateways
 
 - **Showed.** Two sites each had a gateway with a realm of its own. After the primary died, a host that only listened got no datagram in 20 s.
 - **Found by** an independent check of the gateways, by a model.

@@ -1,4 +1,5 @@
 # A listener's `TCP_USER_TIMEOUT` ended handshakes
+Area: TCP and gateways
 
 - **Showed.** A listener had a timeout of 2 s, and a handshake's last ACK was lost for 4 s. The client's first request got a reset. Linux answers it.
 - **Found by** an independent check of clients.

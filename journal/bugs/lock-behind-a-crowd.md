@@ -1,4 +1,5 @@
 # A forking server's open connections waited for a lock that was behind a crowd
+Area: The kernel and memory
 
 - **Showed.** A server with a process for each connection, and 200 MB under one lock that they share. While 1,000 clients came, its 32 old connections got a quarter of their answers, and waited up to 11 s.
   After a power cut they got a few dozen answers in the first 2 s.

@@ -1,4 +1,5 @@
 # A log that waited for a lost base file never got on
+Area: Disks and files
 
 - **Showed.** A primary lost a new base file before its disk or any backup had it. With one backup dead, the service held for good, though nothing committed needed the file.
   With both alive they went on, but after a second election the old primary never came back.

@@ -1,4 +1,5 @@
 # One keep-alive through a withdrawn gateway reset a sound client
+Area: TCP and gateways
 
 - **Showed.** A gateway lost its link to the clients. Ten seconds later a program with `TCP_KEEPCNT` 1 probed an idle client through it, and then reset that client through the other gateway.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # After a drain, an uploader waited 15 s beside a good gateway
+Area: TCP and gateways
 
 - **Showed.** An upload had been blocked for 40 s. Its gateway lost its link, the primary was drained, and the program read again. The client went on only at its own next probe.
 - **Found by** an independent check of the network's paths, by a model.

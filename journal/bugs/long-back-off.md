@@ -1,4 +1,5 @@
 # After failures on every machine, clients wait for the next try
+Area: Replication
 
 - **Showed.** For 18 s a program's host process was killed wherever it started. The service held, said why and kept everything. After the last kill, its clients waited 14.8 s more.
 - **Found by** a check of the promises.

@@ -1,4 +1,5 @@
 # A long call stalled the other processes
+Area: The kernel and memory
 
 - **Showed.** While one process was in a call of many seconds, another did not run, though CPUs were free.
 - **Cause.** A paused call ended its turn without reading the clock again, so it was charged nothing, and nothing on that way woke another carrier.

@@ -1,4 +1,5 @@
 # A gateway that came back was kept out of the route while the other was down
+Area: TCP and gateways
 
 - **Showed.** `zombies::a_woken_gateway_drops_the_answers_of_a_primary_that_has_been_replaced` had waits of 3.0 to 3.3 s in 3 runs of 6.
 - **Cause.** The fix for [a crashing gateway](crashing-gateway.md) doubles the hold-down at each relapse, and a standstill soon after a start is one. So a gateway that had stood still for seconds

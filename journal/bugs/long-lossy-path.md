@@ -1,4 +1,5 @@
 # A little loss on a long path stalls a busy service
+Area: Replication
 
 - **Showed.** With 100 ms between nodes and 2% loss, the reference load got a sixth of its answers, and waited 15 s.
 - **Cause.** Every loss shrank a link's window, which grows only after four round trips with none. So it stayed at 128 KiB for each round trip.

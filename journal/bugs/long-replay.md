@@ -1,4 +1,5 @@
 # Sound replicas could not load their own logs
+Area: Disks and files
 
 - **Showed.** A program appended 900 MB of text, and all three machines lost power. The replicas called their stores damaged, or ended at every start.
   In `memory` mode two slow or full disks ended both backups with no other fault.

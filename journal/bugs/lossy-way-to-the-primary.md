@@ -1,4 +1,5 @@
 # A primary was kept though its way to the gateways lost large packets, or a quarter of all
+Area: TCP and gateways
 
 - **Showed.** The primary's machine stopped receiving packets of over 1,400 bytes. Each request of 2,000 hung for as long as that lasted, and `status` said `protected`. With a quarter of all packets lost, clients waited 5 to 13 s.
 - **Found by** an independent check of replication, by a model.

@@ -1,4 +1,5 @@
 # A lost kick stopped the whole service
+Area: The kernel and memory
 
 - **Showed.** With no fault, a `fork` waited with the kernel's lock held until another thread next made a call, which took 6 s. A signal to that thread was as late.
 - **Cause.** A kick that lands in the kernel is dropped, since the way out looks for it. But a tick's handler returns straight to the program.

@@ -1,4 +1,5 @@
 # A fault of a node lost last requests that nothing conflicted with
+Area: TCP and gateways
 
 A last request is one that its client sends together with a reset. Nobody has acknowledged it, and its client can't be asked about it. So it is lost once [the horizon](../decisions/horizon.md) takes it for stale.
 That is right only if a request has gone in that may be over 0.1 s newer. The first horizon lost many more, which release 0.3 had carried out.

@@ -1,4 +1,5 @@
 # A failover cleared a bit of MXCSR, and a tick the ID flag
+Area: The kernel and memory
 
 - **Showed.** On AMD, a program set bit 17 of MXCSR and used SSE on unaligned memory. After a failover the bit was gone, and the program died. The ID flag was lost now and then with no fault.
 - **Found by** an independent check of memory and registers, by a model.

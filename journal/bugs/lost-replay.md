@@ -1,4 +1,5 @@
 # After a long outage, one lost datagram cost 18 s
+Area: TCP and gateways
 
 - **Showed.** A request waited in a gateway for 35 s. Its replay was lost, and only the client's own timer brought it again.
 - **Cause.** What was older than 6 s was replayed once, and never tried again.

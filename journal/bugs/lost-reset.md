@@ -1,4 +1,5 @@
 # A reset that was committed and not released was never sent
+Area: TCP and gateways
 
 - **Showed.** A server closed 2,000 idle clients with resets while its primary failed. Up to 23 of them heard nothing, and waited for good.
 - **Cause.** An aborted connection left no record. Its reset was only in output that is not saved.

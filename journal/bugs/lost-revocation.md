@@ -1,4 +1,5 @@
 # A revoked admin removed a service
+Area: Security
 
 - **Showed.** One control daemon's disk was full during `revoke`, and it obeyed that key for good. So did all three, after etcd was lost and they were set up again from their issued folders.
   A revoked node also kept its links, and its tunnels for 30 minutes.

@@ -1,4 +1,5 @@
 # For seconds after etcd was wiped, a service passed for removed
+Area: Commands and control
 
 - **Showed.** `exec` said that there was no such service, and `revoke` once took a primary for an empty node.
 - **Found by** an independent check of the operator's tools.

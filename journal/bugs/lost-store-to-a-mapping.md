@@ -1,4 +1,5 @@
 # A truncation undid a store to a private mapping
+Area: The kernel and memory
 
 - **Showed.** A program stored `a` over `a` in a private mapping of a file, and the file was truncated within that page. The byte then read as 0. Linux keeps it.
 - **Found by** an independent check of memory, by a model.

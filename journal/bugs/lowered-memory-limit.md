@@ -1,4 +1,5 @@
 # After `--memory` was lowered, no replica could load its store
+Area: Commands and control
 
 - **Showed.** A service that had held 2.4 GB was stopped, given `--memory 32M`, and started. After a reboot of its three machines, each replica was killed as it loaded, for ever. No command got its files back.
 - **Found by** an independent check of the operator's tools.

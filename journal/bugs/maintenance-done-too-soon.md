@@ -1,4 +1,5 @@
 # The guide's reboot, run as a script, took two nodes down at once
+Area: Commands and control
 
 - **Showed.** `maintain --done` returned before the machine went down, so the next one went too, and a client waited 14 s.
 - **Found by** an independent check of the operator's tools, by a model.

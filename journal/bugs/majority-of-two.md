@@ -1,4 +1,5 @@
 # Five replicas were paced as if two were a majority
+Area: Replication
 
 - **Found by** reading. No run has shown a stall for it.
 - **Cause.** A copy yielded cores and disk whenever the service had two current copies, though with two of five its clients wait for that copy. It also ranked no higher in a node's budget than a third copy of three.

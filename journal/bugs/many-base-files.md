@@ -1,4 +1,5 @@
 # Many base files stalled clients, and rebuilds were given up
+Area: Disks and files
 
 - **Showed.** While `cp` brought in 20,000 small files, a client waited for up to 21 s. A new replica with 50,000 files took so long to sync them that it was replaced.
 - **Cause.** The log's thread asked the daemon to make each blob durable, one at a time and with four syncs, even if that had just been done. Every checkpoint after a restart did it again.

@@ -1,4 +1,5 @@
 # A private mapping showed zeros where its file had grown
+Area: The kernel and memory
 
 - **Showed.** A writable private mapping that was longer than its file had zeros for bytes that were appended later, and kept its pages through a truncation. Six smaller differences came with it:
   `madvise` discarded locked pages, and `MADV_POPULATE_*` never failed. `MADV_DOFORK` ended `MADV_WIPEONFORK`. `mprotect` across a gap changed nothing. `shmdt` needed a segment's first page. A second thread lost its pending signals in `execve`.

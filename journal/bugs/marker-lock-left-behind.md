@@ -1,4 +1,5 @@
 # A replica could hang its daemon, and grow its marker
+Area: Security
 
 - **Showed.** A replica sent its daemon a base file that never ended, left its marker's descriptor unread in the same socket, and exited. The daemon
   then waited for a lock that it held itself, and followed etcd no more. By the code, a replica could also fill `/run` through that descriptor, or

@@ -1,4 +1,5 @@
 # A lower memory limit was not refused during an outage
+Area: Commands and control
 
 - **Showed.** `apply` of an old line with too little `--memory` is refused. During a power cut it waited, and succeeded, and the program was killed with all its keys as soon as it was back.
 - **Found by** an independent check of the operator's tools.

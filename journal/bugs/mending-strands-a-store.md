@@ -1,4 +1,5 @@
 # Mending a folder on a full disk stranded a sound store
+Area: Disks and files
 
 - **Showed.** A node started with a damaged inode on a full ext4. Its store stayed in `replicas/ID.damaged-*`, where `recover` didn't look and `rm` didn't delete.
 - **Found by** an independent review of the design, and shown by an independent check of storage, both by a model.

@@ -1,4 +1,5 @@
 # Images were misread, and ordinary ones refused
+Area: Commands and control
 
 - **Showed.** With images made for the purpose, and a mock registry. Silently wrong: of two tags the first ran, `amd64/v4` ran if it was listed first, a write through one hard link was not seen through the other,
   and `StopSignal`, `Volumes`, `HOME` and supplementary groups were ignored. Refused: a gzipped archive, `docker save` before version 25, one name in Latin-1, a credential helper, and one 503.

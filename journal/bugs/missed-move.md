@@ -1,4 +1,5 @@
 # Two sound voters could not fail over without etcd
+Area: Replication
 
 - **Showed.** A backup missed the end of a drain. Then etcd and the primary died, and it refused the newcomer until etcd was back.
 - **Cause.** Control deleted the leaving replica once all members were current, which a silent backup stays for a second. Nobody was left who could tell it of the move.

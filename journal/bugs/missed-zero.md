@@ -1,4 +1,5 @@
 # A waiter for a semaphore's zero missed it
+Area: The kernel and memory
 
 - **Showed.** One process waited for zero in order to add one, and a later one only for zero. The second slept through the zero, 10 times in 10.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # Answered updates were lost in a failover after Linux had moved a page
+Area: The kernel and memory
 
 - **Showed.** A server with a counter in each of 512 pages answered 3, and after a failover had 2, in 2 to 22 of them. Its pages had been moved
   with `mbind` during an earlier round of writes. Compaction and NUMA balancing move pages in the same way, unasked. How often that meets a scan is not known.

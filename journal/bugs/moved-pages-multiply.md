@@ -1,4 +1,5 @@
 # A service of 45 MB needed 2.6 GB on a new replica
+Area: Disks and files
 
 - **Showed.** 64 forked workers had each moved an inherited table of 40 MB. A new replica was killed for want of memory again and again.
   Each checkpoint took 2.7 GB, and after a power cut none of the three could load its own.

@@ -1,4 +1,5 @@
 # Packets between a replica and the gateways multiplied
+Area: TCP and gateways
 
 - **Showed.** In one of 100,000 fresh seeds, a primary sent a gateway 200,000 packets in 10 ms, and the simulator ended the run. No answer was wrong. It has not been seen on real daemons.
 - **Found by** the simulator: seed 830014504 of the usual mix.

@@ -1,4 +1,5 @@
 # After a lost etcd, `apply` started a second service of the same name
+Area: Commands and control
 
 - **Showed.** The first one's nodes were away. When they came back, `status` listed both, and `reclaim` was refused.
 - **Found by** an independent check of the operator's tools.

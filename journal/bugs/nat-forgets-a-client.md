@@ -1,4 +1,5 @@
 # After a move, a NAT forgot an idle client's connection
+Area: TCP and gateways
 
 - **Showed.** A client behind Linux's NAT waited in `BLPOP`. Five minutes after a failover, the server's answer drew a reset from the NAT, and the job was lost.
 - **Found by** an independent check of the network's paths, by a model.

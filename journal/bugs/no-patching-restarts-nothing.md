@@ -1,4 +1,5 @@
 # `update --no-patching` left the patches
+Area: Commands and control
 
 - **Showed.** It said that the service was updated, and restarted nothing, so the calls that were patched stayed so.
 - **Found by** a reading of the documents against the code.

@@ -1,4 +1,5 @@
 # The only machine that could run the program never got its vote back
+Area: Replication
 
 - **Showed.** Two members refused a program [of another maker](frames-after-a-move.md), and the third, its primary, rebooted. The service still held a minute after that machine was back.
 - **Found by** a trial of that refusal, with nodes that pretended to differ. Any fault that fails the restore on two machines would do the same.

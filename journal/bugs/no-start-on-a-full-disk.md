@@ -1,4 +1,5 @@
 # A node with no free block could not start after a reboot
+Area: Disks and files
 
 - **Showed.** Its daemon ended with "No space left on device", so after a power cut its services held.
 - **Found by** an independent check of the core.

@@ -1,4 +1,7 @@
 # A client couldn't use a port again for a minute
+Area: TCP and gateways
+
+**In short.** TCP timestamps that never change.
 
 - **Showed.** A client that closed first and connected again from the same port got `EADDRNOTAVAIL`. With `tcp_tw_reuse=1` one machine got it after 28,230 short connections. Neither happens with a server on Linux.
 - **Found by** an independent check of clients, by a model.

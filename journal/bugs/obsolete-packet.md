@@ -1,4 +1,5 @@
 # One old packet could hold up a connection for good
+Area: TCP and gateways
 
 - **Showed.** By reading the fix for [a stolen route](stolen-route.md), and then in the tests. A packet was lost on its way to a gateway, and the download had gone 8 MiB further when the primary sent it again.
   Or a reset was still seeking its gateway when a new connection began between its ports. After that nothing reached the client.

@@ -1,4 +1,5 @@
 # A few odd calls fail otherwise than on Linux
+Area: The kernel and memory
 
 - **Showed.** In 15,000 random sequences of calls, made natively and inside. No data differed, and TCP and unix streams were alike in all.
   A unix datagram socket that is shut for reading gives 0 for `EAGAIN`, and one that was refused keeps its queue. A `SOCK_SEQPACKET` socket gives data or `EPIPE` before `ECONNRESET`.

@@ -1,4 +1,5 @@
 # Python ran old code after `cp`, and after a file had come back
+Area: Commands and control
 
 - **Found by** an independent check of the documented limits, by a model.
 - **Showed.** `PRICE = 10` became `PRICE = 20` with the same size and time, by `cp`, or by one `apply` that dropped the file and one that brought it back. Clients got 10.

@@ -1,4 +1,5 @@
 # A gateway without etcd keeps the old `--connect-to`
+Area: TCP and gateways
 
 - **Showed.** While the gateways had no etcd, `update --connect-to none` said that it was done, and the program still connected.
 - **Found by** the check of the promises.

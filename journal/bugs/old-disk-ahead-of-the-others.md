@@ -1,4 +1,5 @@
 # A power cut held a service whose one old disk had caught up beyond the others
+Area: Replication
 
 - **Showed.** One disk was rolled back, and its replica caught up, with no seat yet. The other two disks were full, so it got five entries further than they. Then all three lost power, and the service held.
 - **Found by** an independent check, with the simulator: seed 771000096 of the usual mix.

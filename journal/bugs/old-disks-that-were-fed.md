@@ -1,4 +1,5 @@
 # Two old disks passed for sound once they had been fed
+Area: Replication
 
 - **Showed.** Answers were forgotten in seed 830037767 of the simulator's `old-disks`, one of 65,000.
 - **Cause.** A primary was cut off, and the other two went on. Both of their disks were rolled back, and the gateways restarted. The old primary knew that those disks had once had more, and held. But it also fed them, and a disk counted again as soon as it had as much as was known. All three then rallied on the old log.

@@ -1,4 +1,5 @@
 # A `start` just after a failover was given the old exit
+Area: Commands and control
 
 - **Showed.** `status` said `exited` for good, while the program ran. With `--restart always` it was launched a second time, over the living one, whose memory was lost.
 - **Found by** the check of the promises, under random faults.

@@ -1,4 +1,5 @@
 # A node's old list of gateways lost answers, and held a failover
+Area: Replication
 
 - **Showed.** In the simulator. A service's only gateway is replaced while one node has no etcd, and that node's replica later becomes primary.
   With a voter away, it asked only the old gateway to witness its term. If that one was gone, the service held until etcd was back, though the new one was in reach.

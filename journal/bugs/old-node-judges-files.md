@@ -1,4 +1,5 @@
 # During the upgrade, `update` and `cp` destroyed a program's data
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** With the new command and a primary of e60a440, `update --overwrite FOLDER` put a seed in the place of a synced ledger, and `cp` replaced a log that Redis had open. Both reported success.

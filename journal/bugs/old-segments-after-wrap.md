@@ -1,4 +1,5 @@
 # After 4 GiB, a gateway's old segments passed for new
+Area: TCP and gateways
 
 - **Showed.** One of two gateways was cut off or paused during an upload, which went on through the other. It returned just as the sequence numbers had come round.
   The program read half a megabyte from 4 GiB earlier, or the connection hung. An old ACK could likewise free data that the client never got.

@@ -1,4 +1,5 @@
 # A call failed for want of a route, though a good gateway carried it
+Area: TCP and gateways
 
 - **Showed.** One of two gateways had lost its route to a server, which was slow to answer a SYN through the other. The service's `connect` failed with `EHOSTUNREACH` after 0.7 s.
 - **Found by** an independent check of the network's paths, by a model.

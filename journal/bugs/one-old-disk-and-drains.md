@@ -1,4 +1,5 @@
 # One rolled-back disk and two drains lost confirmed saves
+Area: Replication
 
 - **Showed.** 25 saves were confirmed, the service then said 5, and `status` said `protected`.
 - **Cause.** A rally allowed one empty disk, which spends the only spare copy, and a drain makes an empty disk with no fault at all. The old voter was

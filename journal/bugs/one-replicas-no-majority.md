@@ -1,4 +1,5 @@
 # `status` said "no majority" of a service that was serving
+Area: Commands and control
 
 - **Showed.** Beside one node with an expired certificate. A backup that is cut off does the same.
 - **Found by** an independent check of certificates, by a model.

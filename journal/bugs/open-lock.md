@@ -1,4 +1,5 @@
 # Any user could stop backups, and seven smaller gaps in the guards
+Area: Security
 
 - **Showed.** In a backup folder that was there before, as a mount point is, `lock` got mode 644. While another user held it, `backup` and `restore` waited with no message.
 - **Found by** an independent check of the guards, by a model.

@@ -1,4 +1,5 @@
 # A crashed canary stayed down, since it had opened a new SQLite file
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** A release added a lookup table, and code that crashed. The rollout's undo was refused, though no byte had been written.

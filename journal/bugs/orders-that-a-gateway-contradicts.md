@@ -1,4 +1,5 @@
 # `--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better
+Area: Replication
 
 - **Showed.** The first lost answers, and the second left two services.
 - **Cause.** Neither asked the gateways.

@@ -1,4 +1,5 @@
 # A long list of gateways, or one long path, put replicas in a crash loop
+Area: Commands and control
 
 - **Showed.** With about 2,000 gateways listed, every replica was killed, again and again. So were a service's three after an `update` to a path of 100 kB, and `--undo` did not help.
 - **Cause.** A message between a daemon and its replica has at most 64 KiB, and one that can't be sent ends the process. The list was one message, and a report quoted the path. The tickets for that many gateways would have overfilled the queue too.

@@ -1,4 +1,5 @@
 # After an outage, the service took a round trip to last as long
+Area: TCP and gateways
 
 - **Showed.** By reading, and then in the test. After 40 s without a gateway, the next segment that a busy connection lost waited 10 s for its first retry, and 30 s for the third.
 - **Cause.** A timeout sends only the first segments again. If the one that was being timed lay behind them, it had been sent once, and its acknowledgement counted as a round trip of 40 s.

@@ -1,4 +1,5 @@
 # An outage of the gateways used up TCP's timeouts
+Area: TCP and gateways
 
 - **Showed.** The only gateway died with a handshake's last ACK, and was back after 160 s. The client's first request drew a reset.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # An outage of the gateways had a sound program restarted
+Area: Commands and control
 
 - **Showed.** Python's `HTTPServer`, with an HTTP check and `--on-unhealthy restart`, was reading an upload when both gateways were cut off for 30 s. It takes one request at a time, so its checks timed out.
   It was restarted, and lost its connection and five confirmed updates.

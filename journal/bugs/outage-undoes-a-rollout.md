@@ -1,4 +1,5 @@
 # An outage made a rollout restart the sound services
+Area: Commands and control
 
 - **Showed.** With `--undo-on-failure`, the first service passed, and the second lost its majority for over a minute. The first was restarted, and forgot a confirmed key. The message said "0 of 2 updated", though the second kept its update.
 - **Found by** an independent check of rollouts, by a model.

@@ -1,4 +1,5 @@
 # A service could open only 28,232 connections a minute to one server
+Area: TCP and gateways
 
 - **Showed.** Beyond 470 a second, a proxy's `connect` failed with `EADDRNOTAVAIL`. Linux has no such limit when the server closes first.
 - **Cause.** Both ends of a close are remembered for a minute, and `connect` avoided every remembered route.

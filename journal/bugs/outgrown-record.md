@@ -1,4 +1,5 @@
 # A gateway that missed a rally of two old disks accepted a history that had outgrown its record
+Area: Replication
 
 - **Showed.** In the simulator. Two disks are rolled back while the third lags, and the one gateway that knows better is cut off, so they go on. Their log grows past that gateway's record, and the primary changes.
   When the gateway returned, it let the second history out, and the service never said that answers were lost. It did the same if the disks had forgotten the record's term, and used it again.

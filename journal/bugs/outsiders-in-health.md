@@ -1,4 +1,5 @@
 # A port of `exec` had a program restarted, and checks' processes piled up
+Area: Commands and control
 
 - **Showed.**
   1. An operator ran `python3 -m http.server` for a moment in a worker that has no port. 20 s later the worker had "stopped listening", and was restarted.

@@ -1,4 +1,5 @@
 # One overheard question let anyone speak for a gateway for good
+Area: TCP and gateways
 
 - **Showed.** By reading: a router used one random number for all its questions. One forged answer with a late round had it ignore the gateway's own from then on, and a repeated answer kept a dead gateway in the route.
 - **Found by** a reading of the routers' checks, by a model.

@@ -1,4 +1,5 @@
 # An aborted request undid a newer write after a moment's fault
+Area: TCP and gateways
 
 - **Showed.** 20 clients of Redis wrote `old`, aborted after 60 ms, and had `new` confirmed through another gateway. All 20 keys went back to `old`.
   It took a gateway that was frozen for half a second, or whose link dropped packets while the primary died or was handed over.

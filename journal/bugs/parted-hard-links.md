@@ -1,4 +1,5 @@
 # `cp` parted hard links, and joining them had an update refused
+Area: Commands and control
 
 - **Found by** an independent check of updates, by a model.
 - **Showed.** After `cp`, in either direction, a write through one name was not seen through the other. And the first update of a service from e60a440 was refused if its copies had a hard link that the program had written to.

@@ -1,4 +1,5 @@
 # Three seconds of read errors cost replicas their memory and stores
+Area: Disks and files
 
 - **Showed.** All three disks gave `EIO` for 3 s. Two or three replicas ended, and set their sound stores aside. The service held until `--accept-loss`.
 - **Found by** an independent check of storage, by a model.

@@ -1,4 +1,5 @@
 # A passing shortage of memory cost a service its state
+Area: The kernel and memory
 
 - **Found by** an independent check of unexplained sightings, by a model, which saw gateways and replicas end. The loss was then shown with its script.
 - **Showed.** Redis was filled in `memory` mode, while its replicas' memory groups had no room for up to 3 s at a time, with Linux's killer off.

@@ -1,4 +1,5 @@
 # Passwords were printed, and lay in etcd in the clear
+Area: Security
 
 **How it showed.** A password from `--env-file` appeared in `apply --dry-run`, in `spec`, and in etcd's files. The first two end up in CI logs and in version control.
 An independent check of operating a fleet, by a model, found it.

@@ -1,4 +1,5 @@
 # Closing an `O_PATH` descriptor ended the process's locks
+Area: The kernel and memory
 
 - **Showed.** Four processes added to a counter under `lockf`, and called `lchmod` on its file meanwhile. 866 to 890 of 1,200 updates were lost.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # A blocking write to a pipe failed with `ENOMEM`
+Area: The kernel and memory
 
 - **Showed.** At `--memory 400M`, the 801st full pipe refused its writer, with most of the memory free.
 - **Cause.** Pipes and unix sockets together could have only an eighth of the limit.

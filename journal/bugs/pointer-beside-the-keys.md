@@ -1,4 +1,5 @@
 # Half of a pointer to the kernel lay in a program's signal frames
+Area: The kernel and memory
 
 - **Showed.** `no_escape_by::finding_a_pointer_to_the_kernel_left_behind` failed with some builds, on a machine with protection keys.
 - **Found by** that test.

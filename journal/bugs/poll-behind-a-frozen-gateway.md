@@ -1,4 +1,5 @@
 # A server with `poll` reorders a frozen gateway's backlog
+Area: TCP and gateways
 
 - **Showed.** One gateway was frozen for 1.2 s, and no node failed. Each aborted write in that time undid the confirmed one that followed it: 10 of 20, twice. Servers with epoll or threads undid none. So it was before the replay had steps.
 - **Found by** an independent check of the order of input, by a model.

@@ -1,4 +1,5 @@
 # Behind shared gateways, a second machine could end the first's connection
+Area: TCP and gateways
 
 - **Showed.** Two machines had containers with one address, and gateways that were not told `clients = []`. The second connected from a port that the first was using, and the first lost its connection.
 - **Cause.** The fix for [a refused port](refused-port.md) took every SYN through another shared gateway for the same client's, showed it the connection's numbers, and believed its reset.

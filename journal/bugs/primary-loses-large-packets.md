@@ -1,4 +1,5 @@
 # Clients wait for a primary whose large packets are lost
+Area: Replication
 
 - **Showed.** For 12 s, every packet of over 1,000 bytes from the primary's machine was dropped on arrival. It was replaced, but clients waited 5.2 s, on four cores that were 97% busy. Two earlier runs gave 4.1 and 0.1 s. Nothing was lost or reset.
 - **Cause.** Not established. Heartbeats are small, so presumably nobody suspects a primary that can commit nothing. The same loss towards the primary or a backup cost at most 0.2 s, and [at a gateway](../decisions/routing.md) 1.7 s.

@@ -1,4 +1,5 @@
 # An unasked ACK ended a half-closed connection
+Area: TCP and gateways
 
 - **Showed.** A client sent a request and closed. Two minutes later, or one with a drain, the server's only write raised `SIGPIPE`. On Linux it succeeds. And two services with idle connections probed each other for ever.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # A probe's answer let an aborted request in behind a newer one
+Area: TCP and gateways
 
 - **Showed.** One of two gateways was 80 ms further from the nodes, the primary failed now and then, and 160 clients of Redis gave up after 0.3 s. In two runs, 26 and 19 writes were undone by one from 0.29 to 0.43 s before.
 - **Found by** an independent check of the promises, by a model.

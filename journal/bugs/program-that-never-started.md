@@ -1,4 +1,5 @@
 # `update` could not mend a program that had never started
+Area: Commands and control
 
 - **Showed.** A `run` of a program that could not start was interrupted before it had removed the service. `update` and `start` then failed every time, with the first program's error.
 - **Found by** a developer, by chance.

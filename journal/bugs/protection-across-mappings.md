@@ -1,4 +1,5 @@
 # On Linux 6.1 a sandbox failed when two neighbouring mappings were written
+Area: The kernel and memory
 
 - **Found** while the system calls' tests ran in an emulator with Debian's Linux 6.1, for its protection keys.
 - **Showed.** 8 of 30 cases ended with "the host refused to track writes: No such file or directory".

@@ -1,4 +1,5 @@
 # A known queue became a path when the prompt gateway failed with the primary
+Area: TCP and gateways
 
 - **Showed.** One of two gateways had a queue of 0.9 s, which the primary knew. The other gateway and the primary were restarted at once. 26 to 35 of 47 aborted writes through the queue then undid confirmed ones, and all 47 in the next round, with no fault.
 - **Found by** an independent check of the gateways, by a model.

@@ -1,4 +1,5 @@
 # A frozen gateway read a newer write before an aborted one that lay in another of its queues
+Area: TCP and gateways
 
 - **Found by** an independent check of [the dating of input](lost-last-requests.md), by a model. Release 0.3 reads its queues in the same way.
 - **Showed.** One gateway was frozen for 0.4 s. Twenty clients gave a write up, which lay in its AF_XDP ring. Newer writes came 0.3 s later from the gateway's own machine, and so lay in the TUN device. All 20 were confirmed, and then undone.

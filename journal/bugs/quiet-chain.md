@@ -1,4 +1,5 @@
 # Without etcd and one node, quiet services' calls failed or stalled
+Area: TCP and gateways
 
 - **Showed.** etcd was down, and one of three nodes. A service that had been quiet for 3 s got `ECONNREFUSED` for each name query, and the name server got that query up to nine times. Three quiet services in a row took 3.02 s to answer.
 - **Found by** an independent check of clients.

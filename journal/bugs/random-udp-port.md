@@ -1,4 +1,5 @@
 # A random UDP port failed a sound update of a TCP server
+Area: Commands and control
 
 - **Showed.** The server's only UDP socket was at a port that it picked at random. Its update failed with "has yet to listen at UDP port 1779 again", and was undone.
 - **Found by** an independent check of updates, by a model.

@@ -1,4 +1,5 @@
 # `rdtsc` could raise `SIGSEGV`
+Area: The kernel and memory
 
 - **Showed.** A thread died at a valid `rdtsc` while another called `mprotect` on that code.
 - **Cause.** The instruction traps, and was read only through the host's mapping. If that had been closed meanwhile, it read as zeros. So could a trapped `cpuid`.

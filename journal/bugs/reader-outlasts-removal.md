@@ -1,4 +1,5 @@
 # After `rm`, a client that had yet to read its answer waited for good
+Area: TCP and gateways
 
 - **Showed.** A program wrote 300 kB and closed, and its service was removed. The client read 51 kB two seconds later, and then got neither an end nor a reset.
 - **Found by** an independent check of clients, and one of operations.

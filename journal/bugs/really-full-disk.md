@@ -1,4 +1,5 @@
 # A primary whose disk was really full could not be drained, replaced or stopped
+Area: Disks and files
 
 - **Showed.** With a node's data folder on a file system that something else had filled, `drain` and `stop` never returned, and the replica was never replaced.
 - **Cause.** The daemon passed on a placement, an intent or the list of gateways only once it had saved it, and the replica read a new intent from that file.

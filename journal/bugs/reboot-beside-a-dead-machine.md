@@ -1,4 +1,5 @@
 # With one machine dead, a second's reboot waited for an operator
+Area: Replication
 
 - **Showed.** Two sound copies held until `recover --trust-disks`.
 - **Cause.** Nothing but a marker could show that a disk is not old.

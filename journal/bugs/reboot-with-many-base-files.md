@@ -1,4 +1,5 @@
 # After a power cut, a service with many base files waited for each in turn
+Area: Disks and files
 
 - **Showed.** A service with 20,000 small copied files answered 12.1 and 13.7 s after its machines' return. The three nodes shared four cores and one busy disk.
 - **Cause.** After a reboot every base file is hashed before the replica starts, and they were read one at a time.

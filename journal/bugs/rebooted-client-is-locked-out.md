@@ -1,4 +1,5 @@
 # A rebooted client was locked out of its port, though both gateways were well
+Area: TCP and gateways
 
 - **Showed.** With no realm declared, a client's route moved, and its machine forgot a connection. Its next `connect` from that port was refused. After a change of primary it failed for all of the 40 s watched, and Redis went on counting a dead subscriber.
 - **Found by** an independent check of the gateways, by a model. It came with [the fix for two machines with one address](twin-ends-a-connection.md), and was in no release.

@@ -1,4 +1,5 @@
 # `reclaim` refused a service whose first recovery had been called off
+Area: Commands and control
 
 - **Showed.** etcd was restored to a recovery that had later been called off, and ordered anew. `reclaim` took the first successor for a rival, and wanted `--keep`. Clients were served all along.
 - **Found by** `recoveries::an_etcd_that_is_restored_to_the_middle_*`, once, in a whole run.

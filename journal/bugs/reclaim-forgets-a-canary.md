@@ -1,4 +1,5 @@
 # After `reclaim`, a repeated rollout went past its failed canary
+Area: Commands and control
 
 - **Showed.** A canary failed its check, and was left running. etcd was wiped, or restored from before the rollout. After `reclaim` the canary showed as unhealthy, yet the same `apply` restarted the next service with the bad release.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # `reclaim` left a service's limits out of its record
+Area: Commands and control
 
 - **Showed.** By the code. The planner [believes reports only up to a service's limits](false-figures.md). After a wiped etcd it had none, so one lying replica could make three nodes count as full.
   After a restored one it had the backup's, and took a service that had grown for smaller than it was.

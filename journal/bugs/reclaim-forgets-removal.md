@@ -1,4 +1,5 @@
 # `reclaim` forgot a removal that was under way
+Area: Commands and control
 
 - **Showed.** In an independent check of the operator's tools, by a model. `rm` waited for a gateway, and etcd was wiped. After `reclaim` the service stayed, and could be started again.
 - **Cause.** `reclaim` took the nodes' intent, which names the removal, and not the mark in the record by which the controller finishes it.

@@ -1,4 +1,5 @@
 # A service that had lost two machines for good could never be recovered
+Area: Replication
 
 - **Showed.** With one sound copy and three free nodes, `recover --accept-loss` failed after 120 s. `status` did not point to `recover` either.
 - **Cause.** The founder waited for a majority of the placement, and the controller changed no placement that had no majority.

@@ -1,4 +1,5 @@
 # A recovery went ahead beside a living majority that a gateway still heard from
+Area: Replication
 
 - **Showed.** `recover --accept-loss` was waiting, because a gateway still got leases. It founded a new group at once, and confirmed saves were lost, when the majority handed over to another primary
   (one seed of the simulator in 100,000), or when its own replica woke from a pause of 2 s.

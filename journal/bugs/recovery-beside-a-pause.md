@@ -1,4 +1,5 @@
 # A recovery replaced a majority that had only paused
+Area: Replication
 
 - **Showed.** Two nodes served clients, cut off from control. With one of them frozen for 3 s, or the gateways for 5, `recover --accept-loss` went on from the third, and a count went from 21 back to 1.
 - **Found by** an independent check of the known limits, by a model.

@@ -1,4 +1,5 @@
 # A command that waited through a recovery said that its service had been removed
+Area: Commands and control
 
 - **Showed.** `update` failed with "was removed meanwhile, and another service has its name", though the successor went on to make the change.
 - **Found by** an independent check of the core, by a model.

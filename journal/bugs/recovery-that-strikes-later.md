@@ -1,4 +1,5 @@
 # A recovery that had come to nothing wiped out the service later
+Area: Replication
 
 - **Showed.** `recover --accept-loss` chose a copy on a full disk, and failed. The third machine came back, and the service went on with its connections. When that disk had room again, its replica became primary, and 101 confirmed records were gone.
   The same happened if the full disk was its only partner's, and the founder booted later. And every later `recover` chose that copy again.

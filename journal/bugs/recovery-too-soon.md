@@ -1,4 +1,5 @@
 # A recovery went ahead before the gateways could have heard from a majority
+Area: Replication
 
 - **Showed.** With 200 ms between all machines, `recover --accept-loss` on a stale copy went ahead beside an idle majority, and 58 confirmed answers were lost. That was seen once.
   The simulator does it every time, and also with gateways that are paused for 2 s, or a primary that is busy for seconds.

@@ -1,4 +1,5 @@
 # A port whose reset died with a gateway could not connect again
+Area: TCP and gateways
 
 - **Showed.** With shared gateways and one client machine, `connect` from that port got `ECONNREFUSED` from a healthy service, for as long as the program kept the old connection.
 - **Cause.** A SYN through another gateway was always taken for another machine's. The challenge ACK went the old way, and the client's reset would not have been believed.

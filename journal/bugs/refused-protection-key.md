@@ -1,4 +1,5 @@
 # A host that refused only `pkey_mprotect` ran no program
+Area: The kernel and memory
 
 - **Showed.** Under a seccomp filter that allows `pkey_alloc` and refuses `pkey_mprotect`, no sandbox started.
 - **Found by** a review of the [key on the kernel's heap](stray-write.md).

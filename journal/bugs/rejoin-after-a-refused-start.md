@@ -1,4 +1,5 @@
 # `etcd --rejoin` did nothing once the unit had tried to start
+Area: Commands and control
 
 - **Showed.** A member that has lost its disk starts at boot, and the others refuse it. The guide's `--rejoin` then failed in the same way.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A 32-bit program that saved gs and loaded it again got the wrong segment
+Area: The kernel and memory
 
 - **Showed.** A program that swapped fs and gs, copied one to the other, or put gs aside while it used another segment, then read the wrong memory.
 - **Found by** an independent check by a model.

@@ -1,4 +1,5 @@
 # `rm` cut a program's last work short if its service held or failed over
+Area: Commands and control
 
 - **Showed.** Both backups were away for 17 s just after `rm`. The service was deleted, and a client's last request was never answered. An `rm` that came during an election gave no signal at all.
 - **Found by** an independent check of stops, by a model.

@@ -1,4 +1,5 @@
 # `rm` said "is removed" of a service that etcd had only lost
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** `rm` waited for paused nodes, and etcd was wiped. It reported success, and after `reclaim` the service answered on its old connections.

@@ -1,4 +1,5 @@
 # Commands went to a removed service that had the same name
+Area: Commands and control
 
 - **Showed.** A service's machines were away, so it was removed and imported anew. They came back while etcd was down, or after it had been lost and reclaimed.
   `cp`, `export` and `exec` then went to the removed one, and succeeded. `rm`, which `reclaim` advised, would have deleted the live one.

@@ -1,4 +1,5 @@
 # `MADV_REMOVE` freed none of a service's disk
+Area: The kernel and memory
 
 - **Showed.** A queue in a sparse mapped file freed each consumed part with it. With `--disk 64M` the program died of `SIGBUS` after 60 MB.
 - **Found by** an independent check of files and mappings, by a model.

@@ -1,4 +1,5 @@
 # Expired certificates could not be renewed one daemon at a time
+Area: Commands and control
 
 - **Showed.** All certificates expired, and clients noticed nothing. The renewal then stopped the traffic, and a service in `memory` mode held until a loss was accepted.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # Renewed credentials reached neither etcd nor a running backup
+Area: Commands and control
 
 - **Showed.** After an expiry and `renew`, nodes stayed `down (no etcd)`, and `backup --every` failed each round. It also aborted when its log's disk was full.
 - **Found by** an independent check of the operator's tools, by a model.

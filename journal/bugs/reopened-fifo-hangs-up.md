@@ -1,4 +1,5 @@
 # A FIFO that was opened anew reported an earlier writer's end
+Area: The kernel and memory
 
 - **Showed.** A server opened its FIFO again before it closed the old descriptor. `poll` gave `POLLHUP` at once, so it did the same again, for ever.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # A busy service fell behind without end on a path that reorders
+Area: Replication
 
 - **Showed.** Each packet between nodes was delayed by a random 0 to 100 ms, and none was lost. Redis, with 1,000 writes of 2 kB a second, was 17 s behind after 20 s.
 - **Found by** an independent check of clients' records, by a model.

@@ -1,4 +1,5 @@
 # Requests waited 5 s when a gateway's way reordered them
+Area: TCP and gateways
 
 - **Showed.** 64 clients of Redis sent one request at a time, and packets from the gateways to the nodes were delayed by a random 0 to 300 ms. The longest waits were over 5 s. A steady 300 ms cost 0.38 s.
 - **Found by** an independent check of clients' records, by a model.

@@ -1,4 +1,5 @@
 # The scale benchmark missed a whole repair
+Area: Testing
 
 - **Showed.** `scale::a_small_fleet_outlives_*` failed once with `most_unprotected` at 0, though the killed rack had caused 19 moves. Clients waited 258 ms at most.
 - **Found by** that test.

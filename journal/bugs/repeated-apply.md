@@ -1,4 +1,5 @@
 # Each repeat of a failed `apply` took down one more service
+Area: Commands and control
 
 - **Showed.** Three lines had the same mistake. `apply` stopped at the first. Run again, it began with the second, and the fourth run succeeded, with all three exited.
 - **Found by** an independent check of the operator's tools.

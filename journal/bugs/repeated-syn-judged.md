@@ -1,4 +1,5 @@
 # The campaign took a repeated SYN for an ACK
+Area: Testing
 
 - **Showed.** A round failed with "the ACK went back", before any fault, one time in two.
 - **Found by** `make test`, once a service's first SYN to a host [could go through two gateways](calls-through-a-withdrawn-gateway.md).

@@ -1,4 +1,5 @@
 # After an outage, a connection that has just moved gigabytes waits for its own timer
+Area: TCP and gateways
 
 - **Showed.** A connection sent 3.2 GiB in 13 s, and then a request during a power cut of 38 s. It was answered 15 s later than a new client.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # A replay went in at once, so a server with `select` or threads reordered it
+Area: TCP and gateways
 
 - **Showed.** In a hold, a client gives up on a request, and 0.2 s later sends another on an older connection. Afterwards the server carried out the newer one first. It takes no failover.
 - **Found by** reading, after an independent check of the network's promises, by a model, had shown [the same with epoll](replay-in-descriptor-order.md).

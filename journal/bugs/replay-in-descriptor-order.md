@@ -1,4 +1,5 @@
 # After a failover, the program took the replay in the order of its descriptors
+Area: TCP and gateways
 
 - **Showed.** Redis, with a client that resets after 0.2 s and writes again on an older connection. After a power cut, or a failover of over 0.2 s,
   the aborted write undid the confirmed one in every pair that lay in the outage: 2 to 6 of 15. e60a440 does the same.

@@ -1,4 +1,5 @@
 # One service's reports filled etcd, and drove the operator's terminal
+Area: Security
 
 - **Showed.** Three replicas that kept giving new reasons of 60 kB made etcd grow by 11 MB a second. `status` printed those texts with their escape
   sequences.

@@ -1,4 +1,5 @@
 # A few dozen wordy replicas could make their node count as dead
+Area: Security
 
 - **Showed.** By the code, and in a unit test. A replica's report may take over 30 kB, and [the front of etcd](etcd-rights.md) refuses more than 1 MB from a node.
   The node would then have no reports at all, and every service on it would be moved away.

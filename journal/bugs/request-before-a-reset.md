@@ -1,4 +1,5 @@
 # A failover lost what a peer had sent just before its reset
+Area: TCP and gateways
 
 - **Showed.** Clients sent a request and closed with an earlier answer unread. In a drain, up to 116 of 800 requests never happened. A server that answered the program's calls in that way left up to 423 of 800 with `ECONNRESET` alone.
 - **Found by** an independent check of clients.

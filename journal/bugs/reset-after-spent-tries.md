@@ -1,4 +1,5 @@
 # A reset outlasted the answer before it
+Area: TCP and gateways
 
 - **Showed.** In a test, a gateway lost a primary's packets for 0.7 s, and still answered its questions. The program had answered and then reset the connection. The client got the reset, and none of the 16 segments.
 - **Found by** reading [the bound on copies](storm-of-copies.md), which had caused it, and was never released. An independent check's 2,956 such connections, under cuts and heavy loss, did not reach it.

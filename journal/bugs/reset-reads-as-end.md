@@ -1,4 +1,5 @@
 # A reset looked like a clean end
+Area: TCP and gateways
 
 - **Showed.** A peer sent part of a message and reset. `MSG_WAITALL` gave the part, and the next call gave 0. The same followed `recvmmsg`, and a `send` that was cut short.
 - **Cause.** A socket gives its error once. These calls took it, and then reported their bytes instead.

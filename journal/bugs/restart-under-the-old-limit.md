@@ -1,4 +1,5 @@
 # An update that raised `--memory` restarted the program under the old limit
+Area: Commands and control
 
 - **Showed.** With 100 MB in `/dev/shm`, `update --memory 32M -e A=1` failed, and so did the `--undo` that it advised.
 - **Found by** an independent check of the operator's tools.

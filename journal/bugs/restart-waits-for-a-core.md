@@ -1,4 +1,5 @@
 # A restart waited seconds for a core
+Area: Commands and control
 
 - **Found by** [an independent check](../runs/checks-of-backups-and-rollouts.md), by a model.
 - **Showed.** A process with 250 MB ended 3.7 and 5.8 s after its crash, and its restart waited for that.

@@ -1,4 +1,5 @@
 # Two rolled-back disks forgot answers once the gateways had restarted
+Area: Security
 
 - **Showed.** With the third copy behind, two nodes came back on old snapshots of their disks, and the gateways restarted too. The service went on from the snapshot, and told nobody.
 - **Found by** the simulator. It was listed as a loss that no fix could end, until a model's review of those claims doubted that.

@@ -1,4 +1,5 @@
 # `restore` was refused for an address that two backups had, or that `reclaim` had left without a network
+Area: Commands and control
 
 - **Showed.** `restore --all` restored nothing if a removed service's address had gone to another. After `reclaim`, backups lacked their service's added network, and were refused once the service was gone.
 - **Found by** an independent check of backups, by a model.

@@ -1,4 +1,5 @@
 # `restore --accept-loss` over a service with another address left all its clients hanging
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** A service was backed up, removed, and run again at another address. After the restore, clients of that address got neither an answer nor a reset for 45 s, when they gave up.

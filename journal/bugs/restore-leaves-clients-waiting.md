@@ -1,4 +1,5 @@
 # `restore --accept-loss` reset no client that only waited
+Area: Commands and control
 
 - **Showed.** A worker in `BLPOP` got no reset, no end and no job.
 - **Found by** an independent check of backups, by a model.

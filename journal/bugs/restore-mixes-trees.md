@@ -1,4 +1,5 @@
 # `restore --refresh-system` lost moved files, and mixed two trees
+Area: Commands and control
 
 - **Found by** an independent check of backups, by a model.
 - **Showed.** A system file that the program had renamed or linked, and never opened, could not be opened, or had the new machine's contents. A folder that it had listed never showed the new tree's names, so a Python package failed to load, also after a restart.

@@ -1,4 +1,5 @@
 # After etcd was restored, a service was "being restored" for good
+Area: Commands and control
 
 - **Showed.** etcd went back to the middle of a restore that had been called off. After `reclaim` the service served, but `update` was refused, and a recovery waited for an upload.
 - **Found by** an independent check of backups, by a model.

@@ -1,4 +1,5 @@
 # `restore --refresh-system` turned a link away from the program's data
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** The program wrote `/opt/app/data/rows`, where `/opt/app` was a system link to `app-1`. At the second site it led to `app-2`, and the rows were out of reach at once.

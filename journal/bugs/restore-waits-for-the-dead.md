@@ -1,4 +1,5 @@
 # Beside a dead machine, a restore took effect and then reported failure
+Area: Commands and control
 
 - **Showed.** With three nodes and one dead, the restored service answered within 15 s. The command was silent for five minutes, and failed. A second try would have lost all that was confirmed meanwhile.
 - **Found by** an independent check of the operator's tools, by a model.

@@ -1,4 +1,5 @@
 # A restore that could not end held a serving service
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** Beside a dead node and a dead gateway, `restore --accept-loss` kept clients waiting until the command was ended, after 60 and 150 s.

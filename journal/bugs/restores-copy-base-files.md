@@ -1,4 +1,5 @@
 # Under `sandbox --restore-every 20ms`, Python hardly got anywhere
+Area: Disks and files
 
 - **Showed.** An asyncio server answered 3 requests a second, where it had answered 100, and its test ran for minutes. A shell under restores and stops passed its test's deadline.
 - **Cause.** Since [base files are checked](damaged-base-file.md), a program maps copies of them. Each restore threw those away, so each life went to making them again.

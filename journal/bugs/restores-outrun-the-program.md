@@ -1,4 +1,5 @@
 # On a slow machine, a program under `sandbox --restore-every` never ended
+Area: The kernel and memory
 
 - **Showed.** Three of the sandbox's tests ran past their two minutes on a slower machine. A short shell script with a restore every 10 ms
   took 1.5 s on four free cores, and 131 s beside six busy loops.

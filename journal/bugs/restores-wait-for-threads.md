@@ -1,4 +1,5 @@
 # On crowded cores, a restore at every call came near the tests' deadline
+Area: The kernel and memory
 
 - **Showed.** In a run of the whole suite on a slow day, `a_long_chain_of_sockets_in_flight_closes::restored` took 50 to 100 s of its 120. It has 800 restores, which take 6 s on free cores.
 - **Found by** `make test`.

@@ -1,4 +1,5 @@
 # Two old disks could forget a result that reached no gateway
+Area: Replication
 
 - **Showed.** In the simulator. While no gateway can be reached, all three voters store an epoch, and an operator sees its log line or its command's result. Then two disks are rolled back, and the third machine stays off.
   The gateways returned and vouched for the two, which went on without that epoch. No client had seen it.

@@ -1,4 +1,5 @@
 # A call that slept went on with whatever file had got its number
+Area: The kernel and memory
 
 - **Showed.** A thread waited in `sendfile`, another closed the socket, and the rest of the file went to the next client.
 - **Cause.** A woken call is made again from its registers. Only the first argument of the calls on one list was kept, and `sendfile` lost sight even of that.

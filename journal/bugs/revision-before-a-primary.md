@@ -1,4 +1,5 @@
 # A stop after a power cut could take a finished command for one under way
+Area: Commands and control
 
 - **Showed.** `life::overlapping::a_stop_that_waits_for_a_reboot_*` failed now and then.
 - **Found by** that test, beside other load.

@@ -1,4 +1,5 @@
 # AF_XDP went round a new firewall
+Area: TCP and gateways
 
 - **Showed.** By reading: packets kept passing the rings until the thread that follows the machine had looked again, which could take 0.1 s.
 - **Found by** the design's own list of limits.

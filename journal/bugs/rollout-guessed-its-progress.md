@@ -1,4 +1,5 @@
 # Repeated and interrupted rollouts got past their failed canaries
+Area: Commands and control
 
 - **Showed.**
   1. A lower `--memory` killed its canary. Each repeat of that `apply` passed over the dead one, and killed the next.

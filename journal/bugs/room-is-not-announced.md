@@ -1,4 +1,5 @@
 # A writer was not told that there was room
+Area: The kernel and memory
 
 - **Showed.** An unconnected unix datagram sender got no `EPOLLOUT` edge after `EAGAIN`, and a full unix stream sent no `SIGIO` once it was read.
 - **Found by** an independent check of system calls, by a model. A comparison of each kind of file with Linux added: no `SIGIO` for room in a terminal or for a read of a pipe that was not full,

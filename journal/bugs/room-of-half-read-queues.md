@@ -1,4 +1,5 @@
 # Clients that stopped reading could have a primary killed
+Area: TCP and gateways
 
 - **Showed.** 435 clients each asked a service with `--memory 32M` for 4 MB, and read five sixths of it. A hundred more sent what the program did not read. The primary passed its jail's 2.1 GB and was killed. The service failed over, and lost nothing.
 - **Found by** review of the bounds on buffers.

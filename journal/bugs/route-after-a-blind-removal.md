@@ -1,4 +1,5 @@
 # A gateway that heard nothing of a move dropped the route when the old record was removed
+Area: Commands and control
 
 - **Showed.** A service moves while a gateway is down. etcd is restored to before the move, and the service's nodes are out of touch with it and with the operator, who takes it for removed and gives `rm`.
   The service outlives that, but this gateway dropped its route. Its clients waited. Nothing was lost.

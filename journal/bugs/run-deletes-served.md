@@ -1,4 +1,5 @@
 # `run` and `import` deleted services that had served
+Area: Commands and control
 
 - **Showed.** With one of three nodes dead, a new service served with two copies and confirmed saves. After two minutes `run` deleted it. It did the same if the program failed in that time.
 - **Cause.** Both commands cleaned up after any failure, as if nobody could have used a service before its command returned.

@@ -1,4 +1,5 @@
 # `run` chose a node whose disk was full
+Area: Disks and files
 
 - **Showed.** With one of four disks filled by another file, each `run` failed with "No space left on device" if that node was to be the primary. Having no services, it always was. As a backup, it made each `run` take 47 s.
 - **Found by** a guess, and then a trial on a small file system.

@@ -1,4 +1,5 @@
 # Salvage gave up beside a sound checkpoint
+Area: Disks and files
 
 - **Showed.** After one flipped bit in `format`, or in the inode of one segment, `recover` said "nothing usable". All 100 lost writes were in the checkpoint.
 - **Found by** an independent check of storage, by a model.

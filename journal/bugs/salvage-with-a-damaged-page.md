@@ -1,4 +1,5 @@
 # A copy with a damaged page of a file could keep `recover` from working
+Area: Disks and files
 
 - **Showed.** In a unit test only: a folder with one flipped bit, 20 MB into a file, was offered for salvage. By the code, `recover --accept-loss` picks such a copy if its log goes furthest, deletes that node's store
   to make room for it, and fails at the page. It picks it again each time, though other nodes have sound copies.

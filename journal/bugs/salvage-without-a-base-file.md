@@ -1,4 +1,5 @@
 # `recover` passed over the newest copy for want of a base file
+Area: Disks and files
 
 - **Showed.** A disk had damaged both its log and its base files, and the only other copy was an older one. `recover` showed "nothing usable" for the first,
   so `--accept-loss` would go on from the older, though that had every base file that the newer lacked.

@@ -1,4 +1,5 @@
 # A stop killed a server whose start script ran in the background
+Area: Commands and control
 
 - **Showed.** With `sh -c 'nohup /start.sh &'`, Redis got no `SIGTERM`, was killed after the grace, and lost all since its last save.
 - **Found by** an independent check of the operator's tools.

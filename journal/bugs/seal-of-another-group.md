@@ -1,4 +1,5 @@
 # Three old disks did not believe a gateway that spoke of a group with another secret
+Area: Replication
 
 - **Showed.** All copies were lost, and a recovery went on from an empty one. Later all three disks were rolled back to before that loss, and one of two gateways restarted. The old disks rallied, though the other gateway knew better.
 - **Found by** the simulator: one seed of 25,000, in the mix `old-disks`.

@@ -1,4 +1,5 @@
 # A long write to a unix stream timed out while its reader kept up
+Area: The kernel and memory
 
 - **Showed.** With `SO_SNDTIMEO` at half a second, a write of 30 MB came back short, though its reader took some every 50 ms.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # `sendfile` and `splice` ignored a socket's timeouts
+Area: The kernel and memory
 
 - **Showed.** A client that stopped reading held a thread for ever, in spite of `SO_SNDTIMEO`.
 - **Cause.** They waited by a way of their own.

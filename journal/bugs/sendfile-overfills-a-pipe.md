@@ -1,4 +1,5 @@
 # `sendfile` to a pipe waits where Linux gives what fits
+Area: The kernel and memory
 
 - **Showed.** Asked to send 1 MB to an empty pipe, it blocked. Linux returns 65,536.
 - **Cause.** It treats a pipe as it does a socket.

@@ -1,4 +1,5 @@
 # A stop killed a server behind a start script, with no grace
+Area: Commands and control
 
 - **Showed.** Redis was started by a script without `exec`. `stop --grace 60` returned at once, and after `start` all since its last save was gone.
 - **Found by** an independent check of the operator's tools.

@@ -1,4 +1,5 @@
 # A log that could not be written ended the daemon
+Area: Security
 
 - **Showed.** A daemon whose standard error was on a full disk aborted at its next line. A replica could bring that about by shutting down the
   journal's socket, and could write lines that looked like the audit log's.

@@ -1,4 +1,5 @@
 # A blocking read returned fewer bytes than it had asked to wait for
+Area: TCP and gateways
 
 - **Showed.** `recv` with `MSG_WAITALL` returned short, with no signal, error or end, on a connection within a service whose `SO_RCVBUF` was small. A program that trusts it loses its framing.
   And a blocking read took no notice of `SO_RCVLOWAT`, on TCP and on unix streams.

@@ -1,4 +1,5 @@
 # A short write starved behind long ones
+Area: The kernel and memory
 
 - **Showed.** Beside threads that wrote 4 MB at a time, a write of one byte waited for seconds on one CPU.
 - **Cause.** Waiters only polled, and a writer had claimed the file again before their next turn.

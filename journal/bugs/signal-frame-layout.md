@@ -1,4 +1,5 @@
 # On AMD a handler found the AVX-512 registers in the wrong place
+Area: The kernel and memory
 
 - **Showed.** A handler read zmm16 from its frame, where `cpuid` says, and got 0.
 - **Cause.** Frames always had Intel's layout.

@@ -1,4 +1,5 @@
 # A busy thread took the main thread's signal, and a stop lost the save
+Area: The kernel and memory
 
 - **Showed.** A threaded Python server that saves on `SIGTERM` was stopped under load. It served on until its grace ran out, and started empty: 10 of 18 stops, with no fault. A worker that blocked `SIGCHLD`, forked and waited for it was never told.
 - **Found by** an independent check of system calls, by a model.

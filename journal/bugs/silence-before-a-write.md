@@ -1,4 +1,5 @@
 # Unanswered keep-alives shortened the timeout of a later write
+Area: TCP and gateways
 
 - **Showed.** With a `TCP_USER_TIMEOUT` of 10 s, a server wrote to a client that had been out of reach for 9 s. The connection ended 4.3 s later. Linux keeps it.
 - **Found by** an independent check of clients.

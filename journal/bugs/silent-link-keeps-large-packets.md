@@ -1,4 +1,5 @@
 # A link between replicas kept sending packets that its path had stopped taking
+Area: Replication
 
 - **Showed.** Packets of over 1,450 bytes were lost between a primary and its backups. All clients waited 2 to 10 s or more.
 - **Found by** an independent check of replication, by a model.

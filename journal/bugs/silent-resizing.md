@@ -1,4 +1,5 @@
 # `update --replicas` waited in silence
+Area: Commands and control
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** The command printed nothing for as long as its new replicas lacked their copies.

@@ -1,4 +1,5 @@
 # `rebuild_rate = 150` was 150 bytes a second
+Area: Commands and control
 
 - **Showed.** The guide said "150 MB/s", which was refused. `150` was accepted, and a service of 43 MB was still at 0% of its rebuild after 41 s. `--disk 20` was 20 bytes.
 - **Found by** an independent check by a model.

@@ -1,4 +1,5 @@
 # A slow disk beside a lost copy stalled Redis for 14 s
+Area: Disks and files
 
 - **Showed.** With one machine lost and another's flushes 400 ms slower, Redis under the reference load answered almost nothing until the disk was mended.
 - **Cause.** Commits took 0.8 to 1.2 s, and the window never aimed for more than 550 ms, since it can't tell a slow disk from a queue on a thin path. So it fell to 1 MB.

@@ -1,4 +1,5 @@
 # Daemons never got through to a slow etcd
+Area: Commands and control
 
 - **Showed.** On emulated machines, etcd [fell behind and stayed so](../runs/packaged.md#not-mended), busy with handshakes that were never finished. With 600 ms on the way from etcd, a node that restarted never came back.
 - **Cause.** A daemon gave up connecting after 1.5 s, which is right for one renewal of a lease. But TCP, TLS and the lease take three round trips, and each try cost etcd a handshake.

@@ -1,4 +1,5 @@
 # One slow member keeps a new service from starting
+Area: Replication
 
 - **Showed.** One member fetched 10 MB at 300 kB/s, and a fourth node was free. The first answer came after 34.5 s. Before 5461d2be it came after 1.6 s, from a degraded service.
 - **Found by** an independent check of commands, by a model.

@@ -1,4 +1,5 @@
 # A primary that heard slowly was elected again, twice over
+Area: Replication
 
 - **Showed.** With 300 ms on everything sent to the primary, clients waited 3.6 s in 2 runs of 18, and 2.7 to 2.9 s in three more. The logs show the same node deposed and elected every 1.3 s.
 - **Cause.** Such a primary goes on sending entries. A backup granted the other's pre-vote and stood aside for 700 ms, then took one more entry, and so had to refuse the real vote. It still stood aside,

@@ -1,4 +1,5 @@
 # Clients that did not read made another's writes wait
+Area: TCP and gateways
 
 - **Showed.** 70 clients each asked Redis for 4.5 MB, and did not read. Another's `SET` of 1 MB then took 8 to 21 s, with no fault.
 - **Found by** an independent check of clients and real servers.

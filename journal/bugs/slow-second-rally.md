@@ -1,4 +1,5 @@
 # After a rally had come to nothing, the next was two seconds late
+Area: Replication
 
 - **Showed.** In a group of five with two machines lost, a third rebooted, and a client waited over 3 s. Nothing was lost.
 - **Found by** the simulator, in 1 of 4,000 fresh seeds of five (810003535, at e60a4401).

@@ -1,4 +1,5 @@
 # Each small read of a unix stream took as long as its queue
+Area: The kernel and memory
 
 - **Showed.** 8 MB in reads of 100 bytes took 19 s, where Linux takes 0.03.
 - **Found by** an independent check of system calls.

@@ -1,4 +1,5 @@
 # Timers, unix datagrams and a few other calls answered otherwise than Linux's
+Area: The kernel and memory
 
 - **Found by** an independent check of system calls, by a model, and by reading beside it. `IP_TTL` had been a documented limit.
 

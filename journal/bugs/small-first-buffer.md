@@ -1,4 +1,5 @@
 # A server that waited for a whole message hung above 64 kB
+Area: TCP and gateways
 
 - **Showed.** A server peeked with `MSG_WAITALL` for 80,000 bytes, which never came. Linux holds 100,000 with no setting.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # A path MTU under 576 hung a download
+Area: TCP and gateways
 
 - **Showed.** With a path MTU of 552, no full segment ever arrived.
 - **Cause.** Segments never shrank below 576 bytes with their headers, and may not be fragmented.

@@ -1,4 +1,5 @@
 # A replica's sparse file ended its daemon at every start
+Area: Security
 
 - **Showed.** A replica left an empty file of 2^62 bytes. When its folder was deleted the daemon ran out of memory, and again at each start.
 - **Cause.** Deleting made a list with a step for each 512 kB of a file's length. A very deep tree of folders could likewise not be deleted, or

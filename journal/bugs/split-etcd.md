@@ -1,4 +1,5 @@
 # Two empty members of etcd and an old one keep different records
+Area: Commands and control
 
 - **Showed.** After a power cut two members had empty disks, and were up 10 s before the third. All three then seemed sound, but what `status` showed depended on which was asked, and `reclaim` did not end that. No client was harmed.
 - **Found by** an independent check of the operator's tools.

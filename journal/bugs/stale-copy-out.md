@@ -1,4 +1,5 @@
 # `cp` and `export` of a holding service took an old copy
+Area: Commands and control
 
 - **Showed.** With 100 saves confirmed and two copies answering, `cp` gave the file as of the fourth, and said nothing.
 - **Cause.** With no primary, the first node that answered was taken. And even the best backup applies an epoch only once a later one says that it is committed.

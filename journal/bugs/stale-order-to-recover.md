@@ -1,4 +1,5 @@
 # An order to recover that had failed struck later, and overwrote better copies
+Area: Replication
 
 - **Showed.** `recover --accept-loss` failed for want of a second machine. When both others came back whole, the stale copy overwrote them.
 - **Cause.** The order stayed in the replica without end, and better copies were looked for only when it was given.

@@ -1,4 +1,5 @@
 # After one crash, Squid found itself in its old pid file for good
+Area: The kernel and memory
 
 - **Showed.** `run --restart always -- squid -N`, and then one `kill`. Every later start ended with "Squid is already running", 14 times in four minutes. `exec` could not remove the file, since no program ran.
 - **Found by** an independent check of stock servers, by a model.

@@ -1,4 +1,5 @@
 # After an old release had finished a stop, a crash was never restarted
+Area: Commands and control
 
 - **Showed.** A new primary began a `restart` and died, and a node of the release before finished it. Much later the first process was killed. A helper that ignored `SIGTERM` lived on, so the service seemed to run.
 - **Found by** an independent check of upgrades.

@@ -1,4 +1,5 @@
 # A patched call could bring back old vector registers
+Area: The kernel and memory
 
 - **Showed.** On Zen 5, bits 128 to 255 of zmm0-15 held values from an earlier call.
 - **Cause.** `xsaveopt` there sometimes marks the AVX part as saved without writing it, if it is all zeros and the host has switched threads.

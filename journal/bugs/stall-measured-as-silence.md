@@ -1,4 +1,5 @@
 # A load passed while its requests waited 6 s
+Area: Testing
 
 - **Showed.** Behind a delay that grew slowly, `load --max-stall 3s` ended well. Besides, a dozen tests with an outage had no limit, or timed only the first answers after it.
 - **Cause.** The clock began anew at each byte that a connection heard. A test had no way to say from when its service could serve.

@@ -1,4 +1,5 @@
 # A gateway that was short of CPU collapsed
+Area: TCP and gateways
 
 - **Showed.** After one second with little CPU, a gateway never recovered, even with a third more than it had needed. Beside a sound one, a starved gateway kept returning to the route. Stalls were 4 to 20 s.
 - **Cause.** [Copies filled its queue](../decisions/gateway-backlog.md): the primary's, whenever a probe was answered, our TCP's, and the ACKs that its own replays drew. And its health ignored its queues.

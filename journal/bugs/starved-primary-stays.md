@@ -1,4 +1,5 @@
 # A starved primary stays while its backups' cores are never idle
+Area: Commands and control
 
 - **Showed.** `slow_machines::a_primary_that_shares_its_only_core_*` failed once, beside other work on its cores. The primary stayed for about 30 s, and clients waited up to 19.7 s. No answer was lost.
   An independent check of moves, by a model, saw a primary stay on a machine that was frozen 90% of the time, for as long as all cores were busy.

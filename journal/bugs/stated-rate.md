@@ -1,4 +1,5 @@
 # `cpuid` gave the host's rate for `rdtsc`
+Area: The kernel and memory
 
 - **Found by** reading: [an earlier fix](accepted-and-ignored.md) mended only a trapped `cpuid`.
 - **Cause.** A program's `rdtsc` counts nanoseconds. `cpuid` was trapped only to hide features, so in a fleet of like machines it gave the host's rate, in three leaves and in the processor's name.

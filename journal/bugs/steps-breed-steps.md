@@ -1,4 +1,5 @@
 # A replay in steps sets off further steps
+Area: TCP and gateways
 
 - **Showed.** Redis ran beside a job that never sleeps, with clients that abort after 0.2 s. After a pause of 1 s, they timed out for 1 to 1.5 s longer than before 2276ba6d. It always ended by itself, and nothing was lost.
 - **Found by** an independent check of the order of input, by a model.

@@ -1,4 +1,5 @@
 # An earlier connection's last ACK took another machine's route
+Area: TCP and gateways
 
 - **Showed.** Two machines had one private address. The first had used a port and closed in order; the second now subscribed from it. After a drain the subscriber heard nothing, and was reset.
 - **Cause.** The first machine's gateway replayed its last ACK. The primary gave the route to whoever had sent any segment, and so believed that machine's reset of our next packet.

@@ -1,4 +1,5 @@
 # A stop overtook the replay, and a client was reset
+Area: Commands and control
 
 - **Showed.** `rm` of a service whose primary had no etcd reset an idle client, in one run of twenty.
 - **Cause.** Such a removal comes with a handover. An accepted connection that has carried nothing is in no epoch, and rests on the gateway's copy of the handshake's last ACK. The new primary signalled the program while it still gathered that replay, so the listener could close first.

@@ -1,4 +1,5 @@
 # A restart across a failover killed the program with no SIGTERM
+Area: Commands and control
 
 - **Showed.** The primary died while a program with `--restart always` was ending for `restart`, and a backup without etcd took over. The program came back and served. Later it got `SIGKILL` with no warning,
   and a server that saves as it ends lost 712 confirmed increments. `restart` said that all was well.

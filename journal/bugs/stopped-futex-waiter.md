@@ -1,4 +1,5 @@
 # A stopped process swallowed a futex's wake-up
+Area: The kernel and memory
 
 - **Showed.** Two processes waited on one shared semaphore. The first was stopped, and the semaphore posted. The second slept on.
 - **Found by** an independent check of clients and real servers.

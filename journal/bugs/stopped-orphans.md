@@ -1,4 +1,5 @@
 # A stopped process group that lost its parent stayed for ever
+Area: The kernel and memory
 
 - **Showed.** A parent ended while its child's group was stopped. Nothing continued it, and the service never ended.
 - **Found by** an independent check of clients and real servers.

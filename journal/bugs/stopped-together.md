@@ -1,4 +1,5 @@
 # SIGTERM to two nodes cost a service in memory its connections
+Area: Replication
 
 - **Showed.** Beside a third node whose syncs took 3 s, two or three of six services held until `recover --accept-loss`. Stopping all three nodes always did that.
 - **Found by** an independent check of the known limits, by a model.

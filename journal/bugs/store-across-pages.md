@@ -1,4 +1,5 @@
 # `sidt` across two pages never finished
+Area: The kernel and memory
 
 - **Showed.** A thread spun for ever at a `sidt` whose ten bytes reached into a page that had no window, or that it might not write.
 - **Cause.** The host carries out the instruction, and blames a failed store on its first byte. We mapped that page, and tried again.

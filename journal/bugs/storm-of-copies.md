@@ -1,4 +1,5 @@
 # Copies for slow gateways bred further copies
+Area: TCP and gateways
 
 - **Showed.** On 300 machines, a bulk read filled the path into some gateways with a queue of seconds. Minutes later all twelve still received 60,000 to 140,000 datagrams a second, also those whose clients had gone. Clients waited for over 108 s, and no answer was wrong.
 - **Cause.** A packet that is tried through a guessed gateway goes on waiting for a route. When that gateway confirmed nothing for 0.5 s, its copy was routed again: it joined the waiting packets a second time, and went to every guess.

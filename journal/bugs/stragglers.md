@@ -1,4 +1,5 @@
 # A path that reorders and also loses, or delays a few packets by far, stalls a busy service
+Area: TCP and gateways
 
 - **Showed.** Redis got 1,000 writes of 2 kB a second for 20 s. With a tenth of the packets between nodes up to 300 ms late, it fell 15 s behind, on idle cores.
   With 0 to 100 ms for each packet and 1% loss it fell 17 s behind, on full cores.

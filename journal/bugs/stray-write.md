@@ -1,4 +1,5 @@
 # A stray write to our kernel can be committed
+Area: The kernel and memory
 
 - **Showed.** A program changes one byte of a pipe's buffer in the kernel's heap. The next epoch has it, and after a failover the pipe gives the wrong byte.
 - **Cause.** The kernel [lives in the program's address space](../decisions/kernel-in-place.md), and its heap is writable while the program runs.

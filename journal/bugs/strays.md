@@ -1,4 +1,5 @@
 # Replicas and daemons that had no place stayed
+Area: Commands and control
 
 - **Showed.** A node with a clone of another's disk ran its replicas, and could not be drained. A replaced replica with a damaged assignment stayed on its disk. Two daemons with one name took turns in etcd. Newcomers that could not catch up were added every 45 s, and each kept its replica.
 - **Cause.** A replica was deleted only if it ran, and etcd's generation was higher than its own. Nothing tied a folder to a node, or a name to a daemon. Former members were let go only once all members were current.

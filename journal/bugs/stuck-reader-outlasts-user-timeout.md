@@ -1,4 +1,5 @@
 # `TCP_USER_TIMEOUT` did not drop a peer that never reads
+Area: TCP and gateways
 
 - **Showed.** A server with a timeout of 5 s wrote to a client that never read. It still waited in `send` after 24 s. Linux ends the connection after 5.5 s.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # Clients that don't read shrink every send buffer
+Area: TCP and gateways
 
 - **Showed.** Seventy clients asked for 10 MB each, and stopped reading. Another wrote 3 MB to an echo before it read, and hung. On Linux it did not.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # One machine's pruning spoiled the backup that another was making
+Area: Commands and control
 
 - **Showed.** In a test, with a sweep that had a lock of its own, as on a mount whose locks are local. The backup succeeded, and its chunks were gone.
 - **Found by** a model that read the documented limits.

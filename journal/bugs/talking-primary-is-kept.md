@@ -1,4 +1,5 @@
 # Distant backups could not depose a primary that was suspected, and still talked
+Area: Replication
 
 - **Showed.** With 40 ms between the backups, a busy primary that both suspected, as for loss or want of cores, stayed.
 - **Found by** `a_suspected_primary_that_keeps_talking_*` in `replica`, after a lead from an independent reading by a model.

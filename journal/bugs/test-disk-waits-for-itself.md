@@ -1,4 +1,5 @@
 # A test's disk in memory waited for itself
+Area: Testing
 
 - **Showed.** In one run of the suite, beside builds that left 7 GB free, `failover::redis_with_2_gb_*` and `drains::draining_each_node_of_a_full_cluster_of_six_harms_no_client` hung for 900 s. So did `ps` and `sync`.
   And `gateways::either_gateway_*::small` stalled for 79 s: a gateway could not set up AF_XDP until the second in which those disks were aborted.

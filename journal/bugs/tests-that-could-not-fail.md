@@ -1,4 +1,5 @@
 # On under four cores, twenty fault tests passed whatever happened
+Area: Testing
 
 - **Showed.** With `UNDERSTUDY_SABOTAGE=SkipDirtyPage` on two cores, a load lost every connection, and its test said `ok`.
 - **Cause.** A wrapper caught the test's panic, and let it through only if its text spoke of a wrong answer. A test whose clients were all reset gave up waiting first, and never got so far as to say that.

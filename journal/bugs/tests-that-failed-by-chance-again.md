@@ -1,4 +1,5 @@
 # Two tests failed by chance
+Area: Testing
 
 - **A read was interrupted.** `a_removal_ends_its_connections_*` got `EINTR` in place of its reset. A read with a timeout is never restarted, and the tests share one process, whose children end all the time.
   Every such read in the cluster tests is now made again. They expect what they did.

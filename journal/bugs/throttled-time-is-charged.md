@@ -1,4 +1,5 @@
 # A program is charged for time that it waited for a core
+Area: The kernel and memory
 
 - **Showed.** Under `--cpus 0.3`, a program's CPU clock read 2.31 s where the host had counted 0.71. A loop under `--cpus 0.2` is charged 99% of a core. The limit itself holds. A freeze of all nodes for 6 s charged a thread 6.0 s.
 - **Found by** a check of the promises.

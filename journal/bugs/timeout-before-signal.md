@@ -1,4 +1,5 @@
 # A `ppoll` with no time left let no signal in
+Area: The kernel and memory
 
 - **Showed.** CPython's `test_sendall_interrupted_with_timeout` failed with restores, on a crowded machine. Its alarm comes after 1 s and its `poll` ends after 1.5 s, and the handler ran only once `sendall` had given up.
 - **Found by** `make conformance`. It looked like one more case that a busy machine fails, and nearly went on the list of those.

@@ -1,4 +1,5 @@
 # A periodic timer that was set in the past lost its phase
+Area: The kernel and memory
 
 - **Showed.** With `TIMER_ABSTIME`, its periods counted from the call, and it had no overruns.
 - **Cause.** A time in the past was turned into "now".

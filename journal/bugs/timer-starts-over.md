@@ -1,4 +1,5 @@
 # A timer that was set just after the last epoch started over at a move
+Area: The kernel and memory
 
 - **Showed.** A quiet server answered after `sleep(20)`. With a crash or a drain at 15 s, 6 of the 7 services that moved answered 14 to 23 s late. After power cuts, 8 of 18 with `sleep(100)` were 87 s late or more.
 - **Found by** an independent check of clients' connections, by a model.

@@ -1,4 +1,5 @@
 # A stop during a restart for health sent a second signal
+Area: Commands and control
 
 - **Showed.** An unhealthy program had its stop signal, and was saving. `stop --grace 60s` sent another, which ended it.
 - **Found by** an independent check of changes to services, by a model.

@@ -1,4 +1,5 @@
 # A node that returned after a recovery and a `reclaim` deleted the newest copy
+Area: Commands and control
 
 - **Showed.** A recovery went on from an older copy, and etcd was then lost and reclaimed. The node with the newer copy came back, and deleted it.
 - **Found by** a model that read [the fix which keeps such copies](unread-copy-taken-for-none.md).

@@ -1,4 +1,5 @@
 # A service that was too large to load could not be given more memory
+Area: Commands and control
 
 - **Showed.** A store from before [a lower limit](lowered-memory-limit.md) that the first release had set got each replica killed as it loaded. `update --memory` was refused, since no two copies answered.
 - **Found by** review of that fix.

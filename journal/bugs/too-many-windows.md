@@ -1,4 +1,5 @@
 # Writes all over a sparse mapped file take seconds, every time
+Area: The kernel and memory
 
 - **Showed.** A server kept 60,000 scattered entries in a mapped file of 1 GB. To read a byte of each page took 5 to 17 s each time, and 8 ms on Linux. Touching 45,000 mapped files took 3.6 s, and 30,000 took 0.02 s. Nothing was lost.
 - **Found by** an independent check of the core.

@@ -1,4 +1,5 @@
 # A long copy between files could be torn, or made twice
+Area: The kernel and memory
 
 - **Showed.** An `lseek` of the sink in the middle of `sendfile` or `copy_file_range` sent the rest elsewhere, and `O_APPEND` made them fail after writing. Two copies at once between the same descriptors made 33 MB of 16.
 - **Cause.** A copy took no claim between its turns, as [a long write](torn-long-writes.md) does. The doubling came with the fix that has a copy remember where it began to read.

@@ -1,4 +1,5 @@
 # A write of over 256 kB could be torn
+Area: The kernel and memory
 
 - **Showed.** `ftruncate` in the middle of an append left the record's tail in the file. `lseek` sent the rest elsewhere, and after `SIGSTOP` another's append landed inside.
   A write that reached `RLIMIT_FSIZE` just between two turns raised `SIGXFSZ`, and did not say how far it had got.

@@ -1,4 +1,5 @@
 # Small writes to a unix stream or a terminal were split, and mixed
+Area: The kernel and memory
 
 - **Showed.** Four workers wrote records of 100 bytes to one unix socket, whose reader was behind. 62 to 191 of 8,000 had another's bytes in them, and on a pseudo-terminal 177 of 4,000.
 - **Found by** an independent check of clients and real servers.

@@ -1,4 +1,5 @@
 # A primary without a majority used up its packets' tries
+Area: TCP and gateways
 
 - **Showed.** Both gateways stood still for 4 s, and before they woke the primary lost its majority for 9 s. When that was back, a client that only listens waited over 3 s more. Nothing was lost.
 - **Found by** the simulator, in 1 of 3,000 fresh seeds of `old-disks` with five replicas (820000638, at e60a4401). A script then showed it with three, in 3 of 8 setups.

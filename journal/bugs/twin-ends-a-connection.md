@@ -1,4 +1,5 @@
 # A machine with a client's address got its bytes, and ended its connection
+Area: TCP and gateways
 
 - **Showed.** Two machines had one address, each behind a gateway with default settings. The first's gateway was frozen for 2 s. The second, which had never connected, was sent the first's answer, and its kernel's reset ended the connection.
   The first was told nothing, and still waited 30 s later. A SYN from the same port did the same.

@@ -1,4 +1,5 @@
 # Two machines with one address got each other's datagrams
+Area: TCP and gateways
 
 - **Showed.** Both asked a service 50 times a second, with no fault. From different ports, half of the answers went to the wrong machine. From the same port, the wrong client read 192 to 198 of 400, with named realms too.
 - **Found by** an independent check of the gateways, by a model.

@@ -1,4 +1,5 @@
 # An old disk beside an empty or old one forked the history, though there was proof
+Area: Replication
 
 - **Showed.** 20 confirmed saves were gone. Where the gateways knew a later term, nobody was answered while `status` said `protected`.
 - **Cause.** A rally went by the disks alone. A marker that disproved a disk, what the third copy knew, and what the gateways had let out were all ignored.

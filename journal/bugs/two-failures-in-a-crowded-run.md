@@ -1,4 +1,5 @@
 # Two tests failed once in a crowded run
+Area: Testing
 
 Both were found by `make test` on 20 cores, while the machine's other cores were full. Neither cause is proved.
 

@@ -1,4 +1,5 @@
 # Two frozen gateways lose a last request before a reset
+Area: TCP and gateways
 
 - **Showed.** Both gateways were frozen for 0.6 s. An older write lay in one, and a request with its reset in the other. 4 of 4 such requests were lost. None was with one frozen gateway, or before 40c966cf.
 - **Found by** an independent check of the order of input, by a model.

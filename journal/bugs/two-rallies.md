@@ -1,4 +1,5 @@
 # Two replicas rallied against each other after a power cut
+Area: Replication
 
 - **Showed.** With all machines back, `status` said that a primary was being elected, and the term grew every 2.4 s.
 - **Cause.** Only a newcomer had the joint membership. It and an old member were each the best of their own, took the same term, and started again in step.

@@ -1,4 +1,5 @@
 # A gateway that was out of touch took clients to a program that had been replaced
+Area: TCP and gateways
 
 - **Showed.** Confirmed writes were lost, in three ways.
   1. A partition took a service's nodes and a gateway. The operator removed the service, and imported it at its old address. When the partition healed, the removed one answered through that gateway for up to 0.9 s. If they had lost only etcd, both answered for as long as that lasted.

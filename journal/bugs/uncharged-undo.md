@@ -1,4 +1,5 @@
 # `SEM_UNDO` took a program past its memory limit
+Area: The kernel and memory
 
 - **Showed.** With `--memory 32M`, 120 processes each changed 100,000 semaphores. No call failed, and an export had 46 MB.
 - **Found by** an independent check of the guards, by a model.

@@ -1,4 +1,5 @@
 # A quiet service never committed a peer's reset
+Area: TCP and gateways
 
 - **Showed.** Ten workers waited in Redis's `BLPOP`, and aborted. Up to 30 s later the primary and a gateway died. The new primary still had some of those connections, and gave them 1 to 6 of the next ten jobs. A gateway's restart and a drain did the same.
 - **Found by** an independent check of clients.

@@ -1,4 +1,5 @@
 # Damaged data that could not be deleted was in the way for good
+Area: Disks and files
 
 - **Showed.** A store whose folder can't be listed is set aside as `store.damaged`, and could then not be deleted. A later damaged store on that node was deleted, though `recover` might have needed it.
   If that one could not be listed either, the replica ended at every start.

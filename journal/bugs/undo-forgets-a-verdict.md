@@ -1,4 +1,5 @@
 # An undo let a repeated `apply` past its failed canary
+Area: Commands and control
 
 - **Showed.** A canary failed, and was left running. The operator raised `--memory` in the file. That failed too, and the memory was taken back. The same `apply` once more took the bad change to the next service.
 - **Found by** an independent check of updates, by a model.

@@ -1,4 +1,5 @@
 # `update --undo` after a new `--reserve` undid the update before that
+Area: Commands and control
 
 - **Showed.** The old command came back, with a restart that nobody had asked for, and the reserve stayed.
 - **Found by** an independent check of the operator's tools.

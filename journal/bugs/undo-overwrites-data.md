@@ -1,4 +1,5 @@
 # A rollout's own undo deleted a database
+Area: Commands and control
 
 - **Found by** an independent check of updates and rollouts, by a model.
 - **Showed.** A release added `invoices.db` beside a log, which took `--overwrite`. Clients committed 20 rows. The rollout failed, undid the update, and so deleted the file.

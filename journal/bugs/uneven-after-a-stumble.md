@@ -1,4 +1,5 @@
 # A test of drains waited for a balance that is not promised
+Area: Commands and control
 
 - **Showed.** `drains::draining_each_node_of_a_full_cluster_of_six_harms_no_client` failed once, before its load began. It waited 90 s for eight primaries on each node, and they stayed at 8, 8, 9, 8, 8 and 7.
   The host withheld 14.9 s of CPU meanwhile. That run's logs are gone.

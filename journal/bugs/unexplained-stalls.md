@@ -1,4 +1,5 @@
 # Stalls of over 3 s with no known cause
+Area: Replication
 
 - **Showed.** Each of these was seen a few times at most, and none cost an answer.
 

@@ -1,4 +1,5 @@
 # One bad disk held a service whose program had just opened a system file
+Area: Disks and files
 
 - **Showed.** An independent check of real file systems found it. The primary's disk turned read-only, died or hung just after the program had first opened a system file.
   Two sound backups were there, and neither took over: the service held for 110 s, until that node was rebooted. It took 5 of 11 such faults on a read-only disk. Nothing was lost.

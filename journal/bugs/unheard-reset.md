@@ -1,4 +1,5 @@
 # A peer's reset was not believed once its gateway was gone or had forgotten it
+Area: TCP and gateways
 
 - **Showed.** A service kept a connection to a database, whose machine rebooted. Each retransmission drew a reset, and each was dropped, so the program waited for 15 minutes, and its clients with it.
   It took the loss of that connection's gateway, or only a restart of each gateway and a drain while the connection was idle.

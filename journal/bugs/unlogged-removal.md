@@ -1,4 +1,5 @@
 # An operator could remove a service with no line in the audit log
+Area: Security
 
 - **Showed.** A `DELETE` whose body looked like a stream of `exec` was not logged. A chunked body hid the subject of any call.
 - **Cause.** The body, and how it was framed, decided what was logged, and the caller chooses both.

@@ -1,4 +1,5 @@
 # A backup acknowledged a history that contradicted what it had committed
+Area: Replication
 
 - **Showed.** By reading: entries at or below its commit were skipped without a look at their terms, and acknowledged.
 - **Cause.** Raft never contradicts a commit, but a rally of old disks can.

@@ -1,4 +1,5 @@
 # `recover --accept-loss` passed over a copy that it could not read, and deleted it
+Area: Disks and files
 
 - **Showed.** The newest copy was in files that were set aside, and took 40 s to read. An operator interrupted `recover`, and ran it with `--accept-loss`. It said "nothing usable", and 100 of 100 confirmed writes were lost.
   The same came of a base file whose only holder was cut off for 25 s.

@@ -1,4 +1,5 @@
 # A close with an urgent byte unread sent no reset
+Area: TCP and gateways
 
 - **Showed.** The peer saw an orderly end, where Linux gives `ECONNRESET`.
 - **Found by** an independent check of clients, by a model.

@@ -1,4 +1,5 @@
 # One unreadable sector held a service after a power cut
+Area: Disks and files
 
 - **Showed.** With `EIO` on reading one log file, that replica ended at every start and never answered the rally. An unreadable base file was never replaced.
 - **Cause.** Only wrong bytes counted as damage. An error from a read counted as a disk that might get better.

@@ -1,4 +1,5 @@
 # A deadlock of record locks was never reported
+Area: The kernel and memory
 
 - **Showed.** Three processes held a read lock, two asked to write, and the third unlocked. Linux gives one `EDEADLK`. Both hung.
 - **Found by** an independent check of system calls, by a model.

@@ -1,4 +1,5 @@
 # A gateway that could not save its table said that it knew of a removal
+Area: TCP and gateways
 
 - **Showed.** A gateway's disk took no writes. A service whose nodes had lost etcd was removed, and imported at its address. The gateway then restarted without etcd, and took its share of clients to the removed one.
   Of 12 confirmed updates, the service kept 5.

@@ -1,4 +1,5 @@
 # No cluster test saw a daemon panic, and none ran what is shipped
+Area: Testing
 
 - **Showed.** By reading: a test build unwinds, so a panic in one task leaves its daemon running, where a release build dies.
 - **Cause.** The harness searched the logs only for differences between copies, and `make test` made no release build.

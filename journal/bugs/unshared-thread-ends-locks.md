@@ -1,4 +1,5 @@
 # A thread with its own descriptors ended its process's locks
+Area: The kernel and memory
 
 - **Showed.** A thread called `unshare(CLONE_FILES)` and ended. Another process could then take a record lock that the first still relied on.
 - **Found by** an independent check of clients and real servers.

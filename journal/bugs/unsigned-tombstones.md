@@ -1,4 +1,5 @@
 # Two stolen keys can have a service taken for removed
+Area: Security
 
 - **Showed.** A gateway's key and one more say that a service was removed. That stops its repairs and commands. If etcd has lost the service, `reclaim` then deleted it.
 - **Found by** reading the threat model, by a model.

@@ -1,4 +1,5 @@
 # A wrong port passed a rollout, if the right one was high or for UDP
+Area: Commands and control
 
 - **Showed.** Three servers at 50051 all got a wrong port, and three with only a UDP port all exited with 0. Both times `apply` succeeded.
 - **Found by** an independent check of rollouts, by a model.

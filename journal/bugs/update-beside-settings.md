@@ -1,4 +1,5 @@
 # An update left out a file in `/etc`
+Area: Commands and control
 
 - **Showed.** A service was run, its machine then got a file in `/etc`, and `update` brought a copy by the same name. It reported success, and the service had no such file.
 - **Cause.** A service sees [its first machine's `/etc`](late-system-file.md), but an update asked the present machine what had been there. So it took the file for one that the program had deleted.

@@ -1,4 +1,5 @@
 # An interrupted `update` was carried out by half
+Area: Commands and control
 
 - **Showed.** `update --copy` was interrupted while the old program shut down, and the service moved. The old program ended, and the new one never started. Neither `start` nor the same `update` helped.
 - **Cause.** The new files joined the image only after the old program had ended, so new members lacked them. A repeated command sent nothing, since etcd had that list of files already.

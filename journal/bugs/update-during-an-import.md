@@ -1,4 +1,5 @@
 # An update during an import was made by half
+Area: Commands and control
 
 - **Showed.** `update --copy` or `apply` came while an `import` was still loading. Both succeeded, but the program ran old code with the new environment and data, for good. Every later `export` succeeded too, and could not be imported.
 - **Found by** an independent check of the operator's tools.

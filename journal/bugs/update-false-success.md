@@ -1,4 +1,5 @@
 # `update` reported success for a server that had ended, and for a variable that stayed
+Area: Commands and control
 
 - **Showed.** A server's new command ended at once with 0, and `update` said "is updated and restarted". `--unset TOKEN=old` and `--unset A,B` said "has those options already", and left the secret in place.
 - **Found by** an independent check of rollouts, by a model.

@@ -1,4 +1,5 @@
 # After an update, Python went on running the old code
+Area: Commands and control
 
 - **Showed.** `PRICE = 10` became `PRICE = 20`, with the same size and time, as in any reproducible build. Clients still got 10.
 - **Found by** an independent check of the operator's tools.

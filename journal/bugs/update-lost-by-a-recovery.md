@@ -1,4 +1,5 @@
 # A service could not be changed after a recovery had lost an update
+Area: Commands and control
 
 - **Showed.** A backup missed an `update --copy`, and `recover --accept-loss` went on from it. From then on `stop`, `update`, `update --undo` and `apply` all failed.
 - **Found by** an independent check of the operator's tools.

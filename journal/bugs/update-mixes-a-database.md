@@ -1,4 +1,5 @@
 # An update mixed a database with a new version of its seed
+Area: Commands and control
 
 - **Showed.** `update --copy` brought new code, and a rebuilt `shop.db`. SQLite had 100 confirmed rows in `shop.db-wal`, so the main file was unwritten, and was replaced under its log. The rows were gone.
   The same happened when the seed brought a `-wal` of its own, which was put beside the live file. And a line that dropped its `--copy` would have deleted a server's unwritten tables.

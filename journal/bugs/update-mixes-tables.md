@@ -1,4 +1,5 @@
 # An update replaced a database's tables, and kept its log
+Area: Commands and control
 
 - **Found by** an independent check of the documented limits, by a model.
 - **Showed.** A server had `db/tables` open for writing, and had written only `db/log`. A release came with a rebuilt seed, and 20 synced payments moved to another account. `cp` had no check at all.

@@ -1,4 +1,5 @@
 # `update` overwrote files that had been renamed, linked or copied in
+Area: Commands and control
 
 - **Showed.** A dump that `cp` had put in the place of a base file was replaced by the next `update --copy`, with no line in the log. So were a renamed file, a hard link and a symbolic link that pointed elsewhere.
 - **Cause.** A file counted as untouched if it had never been written, whatever it held.

@@ -1,4 +1,5 @@
 # `update` never changed a folder's mode or owner
+Area: Commands and control
 
 - **Showed.** After `update --user`, the files were the new user's and their folder was root's, so the program could not write there. Nothing said so.
 - **Found by** an independent check of the operator's tools.

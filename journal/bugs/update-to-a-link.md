@@ -1,4 +1,5 @@
 # `update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data
+Area: Commands and control
 
 - **Showed.** A service with a `--copy` in `/bin` went to an image whose `/bin` is a link to `usr/bin`. The old files were deleted and the link was not made.
   Other updates deleted `/dev/stdout` and `/var/run`, or left out what the image had in `/var/run`.

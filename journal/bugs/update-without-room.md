@@ -1,4 +1,5 @@
 # An update that lacked memory could not be given any
+Area: Commands and control
 
 - **Showed.** An update with many new files was refused, and the service stayed down. A higher `--memory` was said to be in force, and changed nothing.
 - **Found by** an independent check of the operator's tools.

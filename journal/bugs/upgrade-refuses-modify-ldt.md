@@ -1,4 +1,5 @@
 # An upgrade ended a program that calls `modify_ldt`
+Area: The kernel and memory
 
 - **Found by** an independent check of the operator's tools, by a model.
 - **Showed.** A 32-bit server that makes a segment for each client got `ENOSYS` after the upgrade from e60a440, and exited. So did its restored backup.

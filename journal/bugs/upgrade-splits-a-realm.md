@@ -1,4 +1,5 @@
 # An upgrade put old and new gateways in different realms
+Area: TCP and gateways
 
 - **Showed.** Two gateways had `unique_clients = true`. One was upgraded, and the other died. A worker in `BLPOP` heard nothing for the 20 s watched.
 - **Found by** an independent check of the gateways, by a model. It came with [the declared shared realm](twin-ends-a-connection.md), and was in no release.

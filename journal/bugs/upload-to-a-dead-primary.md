@@ -1,4 +1,5 @@
 # `cp` and `update --copy` hung if the primary failed during the upload
+Area: Commands and control
 
 - **Showed.** With 60 MB, the command took 75 s in place of 1, and with 150 MB 166 s. The file was right, and clients did not wait.
 - **Found by** an independent check of recovery, by a model.

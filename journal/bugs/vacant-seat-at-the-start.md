@@ -1,4 +1,5 @@
 # A new service can not lose a disk in its first moments
+Area: Replication
 
 - **Showed.** One backup's disk was wiped within 50 ms of the founding. `run` waited, and the service stayed `starting` until `recover`. It had answered nobody.
 - **Found by** an independent check of other fixes.

@@ -1,4 +1,5 @@
 # A node went on saving beneath a volume that was mounted late
+Area: Disks and files
 
 - **Showed.** In a rolling reboot, each volume was mounted 2 s after its daemon had started. All was `protected`. After a power cut, the volumes had 99 of 758 synced answers, and the rest lay hidden beneath them.
   Without the cut, a service held at its next new base file.

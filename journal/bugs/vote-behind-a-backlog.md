@@ -1,4 +1,5 @@
 # A stopped node left while its successor needed it, since a vote waited behind a backlog
+Area: Replication
 
 - **Showed.** `machines::a_node_that_is_stopped_stays_*` failed in one run of the suite. Beside other writes to the disk it failed 7 times in 48: clients waited 5 to 14 s.
 - **Cause.** Two things. A backup acknowledges nothing until it has saved the new term, and that record comes after all the entries that its disk has yet to take, up to 256 MB.

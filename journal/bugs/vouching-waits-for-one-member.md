@@ -1,4 +1,5 @@
 # A gateway that had lost its member of etcd vouched late, and the campaign excused it
+Area: Replication
 
 - **Showed.** Beside a dead machine another rebooted, just as a gateway lost its way to two members of etcd. The third could have answered it at once, and clients waited 3.9 s.
   The campaign let pass any such wait within 4 s of any member's fault. It also excused a failed command beside a fault on any one member or control daemon.

@@ -1,4 +1,5 @@
 # Output went for ever to a gateway that had lost its clients
+Area: TCP and gateways
 
 - **Showed.** A gateway lost its link to the clients, and the router withdrew it. A client that only waited, as in `BLPOP`, never got its answer.
 - **Cause.** A gateway was given up only if it stopped confirming. This one confirmed every retransmission, and wrote it to a dead link.

@@ -1,4 +1,5 @@
 # After a failover, forked workers stayed slow for good
+Area: The kernel and memory
 
 - **Found by** an independent check of memory, by a model.
 - **Showed.** Sixteen workers read a table of 200 MB that they got by `fork`, and their parent had rewritten its own. After a failover they answered under 200 of 1,000 requests a second.

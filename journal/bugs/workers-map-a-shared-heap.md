@@ -1,4 +1,5 @@
 # A failover stalled many workers that share a large heap
+Area: The kernel and memory
 
 - **Found by** an independent check of memory, by a model.
 - **Showed.** 200 workers read 800 MB of shared memory. After a failover, and at their start, they waited 3 to 12 s.

@@ -1,4 +1,5 @@
 # Forked workers fell behind if their memory was sparse, or differed all over
+Area: The kernel and memory
 
 - **Showed.** With no fault, 16 workers that read one page in ten of 2 GB answered 560 of 1,000 requests a second. So did 24 whose parent had rewritten a tenth of 200 MB between forks. It was the same before workers shared their copies.
 - **Found by** an independent check of the fixes to memory, by a model.

@@ -1,4 +1,5 @@
 # A gateway could put one client's bytes into another's connection
+Area: TCP and gateways
 
 - **Showed.** By reading the fix for [old segments](old-segments-after-wrap.md), and then in the test. It takes a gateway that is 2 s behind with its output, and has a lease.
 - **Cause.** Segments that follow each other are written as one train, under the first one's header. The gateway looked whether the next packet fitted, and then admitted it.

@@ -1,4 +1,5 @@
 # A Java server that has just started falls behind
+Area: The kernel and memory
 
 - **Showed.** With G1, 600 MB of live objects, a thread for each connection and 4 kB of garbage for each of 4,000 requests a second, it fell behind for its first 8 s.
   On four cores, which were a quarter idle, requests waited 4 to 7 s with no fault, and 15 s across faults. On ten cores they waited 0.9 and 2.0 s.

@@ -1,4 +1,5 @@
 # A quicker crash
+Area: Operating and security
 
 - **Problem.** On a full machine a crash cost 210 to 320 ms, against a target of 80.
 - **Choice.** Find a steady machine late after 25 ms, and have a link forget its round trip after a silence.

@@ -1,4 +1,5 @@
 # AF_XDP on the clients' side
+Area: Failover
 
 - **Problem.** A gateway read and wrote its TUN device once for each packet, and Linux routed each of them. It took 27 µs a request on a full machine, and its core should carry three times 7ba0775's requests.
 - **Choice.** Rings as a shortcut for known clients' TCP segments, and for short datagrams to primaries. All else stays with Linux, and so does everything on a machine with a firewall.

@@ -1,4 +1,5 @@
 # The replicas' allocator, and huge pages
+Area: Epochs
 
 - **Problem.** A replica's threads shared one glibc arena, since only the first can give all of its memory back. That had seemed to cost [a fifth of a heavy writer's rate](cut-in-place.md).
   In a busy primary, `malloc` and `free` took 5 of 92 µs a request.

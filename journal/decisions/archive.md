@@ -1,4 +1,5 @@
 # The archive
+Area: Running a program
 
 **The problem.** A trial as the fleet's operator found no way back ten minutes. `rm` was final, and a program's crash took its memory on all three machines. [Backups](backups.md) can't be made that often: each one of a busy service stores its whole size, so a round of the fleet is 2.6 TB.
 

@@ -1,4 +1,5 @@
 # Redis's save, Java's collector, and a thousand threads
+Area: Running a program
 
 - **Problem.** Redis's background save never finished under load, and Java and a thousand threads were slow.
 - **Choice.** Give a saving child a counted share of the supervisor, and another core.

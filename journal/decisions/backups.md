@@ -1,4 +1,5 @@
 # Backups
+Area: Running a program
 
 **The problem.** A trial as the fleet's operator found that a backup meant 2,400 exports by hand, each whole and in the clear: 2.6 TB a round. An import lost the address and `--reserve`, so `apply` refused the fleet file afterwards.
 

@@ -1,4 +1,5 @@
 # Balance leaves alone what clients' waits have arranged
+Area: Operating and security
 
 **The problem.** On eight separate servers with noisy hosts, at 4191a199, forty services changed their primaries about 100 times in 300 s with no fault. A third of those were the controller's, which evens out the counts of primaries.
 It passed refugees on within a second. And whenever a starved machine had been quiet for 35 s, it gave that three or four primaries, which fled again 1 to 40 s later. No server was busy, so none of those moves gained anything.

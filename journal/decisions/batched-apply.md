@@ -1,4 +1,5 @@
 # Applying epochs in batches
+Area: Epochs
 
 - **Problem.** The two backups took 12 µs a request to apply epochs, nearly all of it for memory that had gone cold since the last. Nine epochs could also be applied between a sync and its acknowledgement.
 - **Choice.** Apply every 200 ms or 1 MB, just after an acknowledgement, and at the latest after 250 ms or 2 MB. Fetch each group of records ahead, as pages already were.

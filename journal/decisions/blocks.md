@@ -1,4 +1,7 @@
 # Blocks of addresses, and further networks
+Area: Failover
+
+**In short.** A hash orders the gateways for each block, and a further address is routed by its record.
 
 ## Blocks
 

@@ -1,4 +1,5 @@
 # One budget, and work paid for by the batch
+Area: Epochs
 
 - **Problem.** Eight controllers slowed a program, each with its own numbers. A lone request paid for a whole epoch, and every packet woke the primary.
 - **Choice.** One crate, `budget`, plans when a primary takes input, cuts and waits. Epochs are three times as far apart as one costs, and input waits as long.

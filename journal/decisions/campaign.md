@@ -1,4 +1,5 @@
 # The fault campaign
+Area: Testing
 
 - **Problem.** A checker that asks the system how it is doing passes whatever the system believes.
 - **Choice.** Record faults, packets and each replica's own trace first, and judge the record afterwards.

@@ -1,4 +1,5 @@
 # The lines that changed since any moment
+Area: Epochs
 
 **The problem.** A backup that had been away for five minutes of the reference load was sent 580 MB of a heap of 1 GB, of which 60 had changed. A copy had each page whose stamp was later than the receiver's index. Pages did know their changed lines, but only since the last [checkpoint](incremental-checkpoints.md).
 

@@ -1,4 +1,5 @@
 # Cheaper cuts
+Area: Epochs
 
 - **Problem.** With epochs of 3 ms, the cut took about a third of the primary's 92 µs a request. Large epochs spent much of their time in the host: one call to protect each page,
   and a fault for each page that changed during a checkpoint.

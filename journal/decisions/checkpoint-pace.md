@@ -1,4 +1,5 @@
 # How fast to write a checkpoint
+Area: Epochs
 
 - **Problem.** On a full machine, runs that met checkpoints had p99 of 40-220 ms, and others 17-19. Each of 24 replicas wrote 200 MB as fast as half the disk's time allowed, and they fell due together.
 - **Choice.** Write a checkpoint eight times as fast as the log grows, and no faster. Write none for up to 256 MB of log that has only made the image larger.

@@ -1,4 +1,5 @@
 # A core for each round
+Area: Epochs
 
 - **Problem.** Sixteen services of 200 MB on eight cores had a worst p99 of 250 ms, against a target of 25. [Tuning the period](room-for-rounds.md) had gained little.
 - **Tried.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers. The branch `tried/claims-on-cores` has it.

@@ -1,4 +1,5 @@
 # A client's own timer
+Area: Failover
 
 - **Problem.** What dies with a gateway only the client can send again, and it may wait many seconds to do so.
 - **Choice.** After an outage, send first the ACK that covers everything. Don't hurry a client by ICMP, which can show it an error.

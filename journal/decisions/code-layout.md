@@ -1,4 +1,5 @@
 # Laying out code by a profile
+Area: Running a program
 
 **Goal.** Cut a request's CPU in every part at once. [Two rounds on data](cold-calls.md) left a profile in which no load stood out, and time lay evenly over the code.
 An epoch runs a long path once, after the program and the host have had the caches. So we guessed that fetching instructions is the cost. The machine had no hardware counters to confirm that.

@@ -1,4 +1,5 @@
 # Calls with cold caches
+Area: Running a program
 
 - **Problem.** A call of the threaded server took about 2 µs on a full machine, and a small fraction of that in a loop. Between two epochs a thread's registers and rows leave the caches, and each was waited for in turn.
 - **Choice.** Fetch together what a turn, a packet and a run of records will need. Read the clock less.

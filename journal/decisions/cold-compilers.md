@@ -1,4 +1,5 @@
 # Letting a starting program's rewrites merge
+Area: Epochs
 
 **Problem.** OpenSearch gave its first answer after 60 s, and natively after 14. It ends with about 0.7 GB, and each backup was sent 5.6: the JVM fills the same young generation again and again,
 and an epoch was cut every few MB, though nobody waited for one.

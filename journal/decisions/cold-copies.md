@@ -1,4 +1,5 @@
 # Dropping the copies of cold pages
+Area: Epochs
 
 **Problem.** A primary held every page that it had ever written twice: in the image, and as a private copy or a live page. So three replicas took 4.25 times a heap of 1 GB.
 Placement set aside 3.75, and a machine that took over its neighbours' primaries could run out of memory.

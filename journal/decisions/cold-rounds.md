@@ -1,4 +1,5 @@
 # What a round's fixed cost is made of
+Area: Epochs
 
 - **Problem.** A full machine took 0.60 cores a service, where the target is 0.5. About 46 of a request's 149 µs were its round's fixed cost of 0.9 ms, which is nearly all that a light service takes.
 - **Choice.** Use freed blocks again at once, split cold blocks out of hot functions, and gather less in huge pages. Fetch no code ahead, and leave scheduling to Linux.

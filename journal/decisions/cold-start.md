@@ -1,4 +1,5 @@
 # A promoted program's first requests
+Area: Epochs
 
 - **Problem.** After a kill at 2 GB clients heard nothing for 300 ms, but some waited for 600. The new primary barely kept up with the load while its heap was unmapped.
 - **Choice.** Map up to 32 MB at once, where granules follow each other in the image as they do in the heap.

@@ -1,4 +1,5 @@
 # From the cut to the client
+Area: Epochs
 
 - **Problem.** An epoch's way to the client was mostly wake-ups, on a thread that was already busy.
 - **Choice.** Send each epoch at once to one backup and in batches to the other, and let backups flush without a second thread.

@@ -1,4 +1,5 @@
 # The control plane: one guard, one key a node, and nothing deleted on absence
+Area: Operating and security
 
 - **Problem.** Three control daemons may each die or stall between reading the fleet and changing it.
 - **Choice.** Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.

@@ -1,4 +1,5 @@
 # Copysets, one wave of repairs, and a bounded pass
+Area: Operating and security
 
 - **Problem.** In a fleet of 300, 16% of all pairs of nodes stopped a service by failing together. A lost rack was repaired in waves. With 1,000 nodes a pass of the controller took up to 4 s.
 - **Choice.** Let a node keep to 16 partners, ration repairs only by their receivers, and bound each pass's searches.

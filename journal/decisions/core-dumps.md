@@ -1,4 +1,7 @@
 # Core dumps
+Area: Running a program
+
+**In short.** The kernel writes them in turns, as ordinary files of the service.
 
 **The problem.** A program that crashed left only its signal's name. The host can't dump it, since the host's process is a carrier, with neither the program's threads nor its map.
 

@@ -1,4 +1,5 @@
 # What a commit costs, small or large
+Area: Failover
 
 - **Problem.** Short epochs need a cheap commit, and a service shipped 240 MB/s where the aim was 450.
 - **Choice.** Leave the small commit's shape alone: it is two flushes and their wake-ups. For large epochs, make fewer passes over cold memory, and fetch ahead in those that are left.

@@ -1,4 +1,5 @@
 # Crowds of threads and processes
+Area: Running a program
 
 - **Problem.** A thousand connections that closed at once stalled a forking server, or Python's threads, for up to 27 s. And a busy Tomcat starved its own compiler.
 - **Choice.** Keep more host processes, let threads that only timed out go last, give every other turn to whoever slept most briefly, and give computing threads half of the time.

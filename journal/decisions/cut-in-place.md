@@ -1,4 +1,5 @@
 # The cut: in place, spared, and sent by other threads
+Area: Epochs
 
 - **Problem.** One thread read each written page out of its process, compared, encrypted and sent it, and served the program's kernel. The program stood still meanwhile,
   and was cut every 6 ms however far behind it was. One service shipped 120 MB/s, and a busy Java server fell behind for good.

@@ -1,4 +1,7 @@
 # A job says that it is one
+Area: Operating and security
+
+**In short.** Any other exit fails a canary, and a lost verdict is made anew.
 
 **Problem.** A rollout had to know whether an exit with 0 is success, and guessed that from ports: a program that had one, or had lost one, was a server.
 Each patch left a case. A canary that had crashed before it listened passed a release that only prints its usage, and sound servers then got it

@@ -1,4 +1,5 @@
 # The default durability
+Area: Epochs
 
 - **Problem.** `disk` survives a power cut of the whole site, but puts a flush into every answer.
 - **Choice.** Keep `disk` as the default.

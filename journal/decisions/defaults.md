@@ -1,4 +1,5 @@
 # Switches that are off by default
+Area: Operating and security
 
 - **Problem.** Most switches are weighed in the entry on their feature. These have none, and no gain of theirs was measured.
 - **Choice.** The default is whatever loses no memory, connection or copy, and needs nothing that only the operator knows.

@@ -1,4 +1,5 @@
 # Twenty-four busy services on three nodes
+Area: Sharing machines
 
 - **Problem.** Eight primaries and sixteen backups on each node should keep p99 within twice that of one service.
 - **Choice.** Try longer epochs, pinning and short time slices, and keep none of them.

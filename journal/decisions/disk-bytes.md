@@ -1,4 +1,5 @@
 # What reaches the disk
+Area: Epochs
 
 - **Problem.** Disks took three to four times the bytes of the logs, and a replica's files up to 2.8 times its image. Nobody had traced either.
 - **Choice.** Guard the log's last batch with one block of parity, and not with a double. Save a fill when it ends, and reuse its segments. Keep no second whole image.

@@ -1,4 +1,5 @@
 # The disk log: flushes that change no metadata
+Area: Epochs
 
 - **Problem.** Every answer waits for a flush on two machines.
 - **Choice.** Write past the page cache, into segments that were filled beforehand and are reused.

@@ -1,4 +1,5 @@
 # Booking the disk ahead
+Area: Epochs
 
 - **Problem.** Beside twenty programs that each try to dirty 400 MB/s, a service's p99 was 110 to 840 ms, against a target of twice its quiet one.
   `why` put nearly all of that in the commit, with half of the cores idle. Heavy replicas were meant to have a quarter of the disk's time, and the disk took 1,000 to 1,200 MB/s, which is most of what it can.

@@ -1,4 +1,7 @@
 # A disk in memory for each test's cluster
+Area: Testing
+
+**In short.** ext4 over FUSE, no quicker than the real disk was under the suite, with its tail.
 
 ## The problem
 

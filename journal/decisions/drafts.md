@@ -1,4 +1,5 @@
 # Finding writes: traps, scans, or a log of faults
+Area: Epochs
 
 - **Problem.** Trapping the first write to each page kept the primary's one core busy.
 - **Choice.** Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.

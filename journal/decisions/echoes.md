@@ -1,4 +1,5 @@
 # Heartbeats that echo each other
+Area: Failover
 
 - **Problem.** Delays were timed between two clocks, so a drift of over 0.1% made a link look slow for good. And a machine that was heard but heard nothing was never suspected, so a copy from it hung: a stall of 6.3 s.
 - **Choice.** Each heartbeat repeats the time on the last one that came the other way, and says how long ago that came. Round trips take one clock, and an echo that stops changing shows a deaf peer.

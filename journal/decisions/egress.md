@@ -1,4 +1,5 @@
 # Where a service may connect to
+Area: Operating and security
 
 - **Problem.** A program could connect to anything that a gateway reaches, the cluster's own daemons included.
 - **Choice.** Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.

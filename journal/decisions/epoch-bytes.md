@@ -1,4 +1,5 @@
 # The bytes in an epoch
+Area: Epochs
 
 - **Problem.** Epochs took 5.4 MB/s for Redis and 8.6 for `dispatch`, mostly the same values several times over.
 - **Choice.** Compress each epoch alone, with LZ4.

@@ -1,4 +1,5 @@
 # When to cut an epoch, and who gets the supervisor
+Area: Epochs
 
 - **Problem.** With an epoch every 25 ms, an answer waits 12 ms on average before it is even shipped.
 - **Choice.** Cut as soon as output waits, and remove what then saturated the supervisor.

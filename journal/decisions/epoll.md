@@ -1,4 +1,5 @@
 # epoll: what is saved, and what is worked out again
+Area: Running a program
 
 - **Problem.** A saved ready list would change twice for each request, and with none, every wait would ask every connection.
 - **Choice.** Keep an unsaved set of candidates, and save only edges that are not yet reported.

@@ -1,4 +1,5 @@
 # How long a failover stalls
+Area: Failover
 
 - **Problem.** A crash should stall clients for at most 500 ms, and a drain for 50 ms.
 - **Choice.** Measure each fault at each size of heap, and delete a drained replica's files in small steps.

@@ -1,4 +1,5 @@
 # Noticing that a replica has failed
+Area: Failover
 
 - **Problem.** A failover starts with noticing, but a false alarm causes one too.
 - **Choice.** Send heartbeats between daemons that share a service, fast only for primaries, and count silence in the observer's own ticks.

@@ -1,4 +1,5 @@
 # Neighbours that dirty more than the machine can carry
+Area: Sharing machines
 
 - **Problem.** Twenty programs that dirty more than the link carries made a neighbour's p99 35-52 times its quiet one.
 - **Choice.** Bound what is in flight by time, take turns on the link, and make heavy services give way on cores and disk.

@@ -1,4 +1,5 @@
 # The fence, and gateways that can't reach the primary
+Area: Failover
 
 - **Problem.** A new primary must outwait the old one's leases, without knowing which gateways hold any.
 - **Choice.** Let each append and vote say how long leases may still run, and let backups relay for a gateway that can't reach the primary.

@@ -1,4 +1,5 @@
 # The file system
+Area: Running a program
 
 - **Problem.** A program's files belong in every epoch, yet it starts from a machine's whole `/usr`.
 - **Choice.** Keep one tree, and copy each name into it from the base when it is first used.

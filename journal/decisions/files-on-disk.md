@@ -1,4 +1,5 @@
 # Files at the cost of disk
+Area: Running a program
 
 **Problem:** files were kept as memory, so a log in the end killed its service, and one byte written to a base file copied all of it.
 **Choice:** a file's pages are unchanging blocks in one page file for each replica, found through a persistent map. A checkpoint names their places.

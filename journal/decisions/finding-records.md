@@ -1,4 +1,5 @@
 # Finding a record without a search
+Area: Epochs
 
 - **Problem.** A request of the threaded server changes about ten records, and each of three replicas looked each up in a tree, with cold caches. That was 6.5% of the replicas' time.
 - **Choice.** Keep records in one array, with short values in place, and put a table of hints before the tree.

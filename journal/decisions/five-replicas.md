@@ -1,4 +1,5 @@
 # Five replicas
+Area: Operating and security
 
 - **Problem.** Two machines that fail together stop some service of a large fleet. A few services must outlast that, and control counted to three in forty places.
 - **Choice.** The number is in the spec, so `apply`, `--undo` and exports carry it. The members in the signed record are the truth: `update` changes both in one transaction, or is refused.

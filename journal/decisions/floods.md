@@ -1,4 +1,5 @@
 # What one client can make us keep
+Area: Failover
 
 - **Problem.** 8,200 SYNs kept clients out for minutes, one-byte segments grew a primary to 3 GB, and 20 Mbit/s on one connection stalled other services for 25 s.
 - **Choice.** SYN cookies that are good only once; early segments counted at their real size; a replay list with no scans and a share for each flow.

@@ -1,4 +1,5 @@
 # Fuzzing by coverage
+Area: Testing
 
 - **Problem.** The seeded random tests don't learn which inputs get deeper.
 - **Choice.** libFuzzer drives ordinary tests, which otherwise replay its corpus. One generator serves seeds and fuzzer alike.

@@ -1,4 +1,5 @@
 # A gateway that falls behind
+Area: Sharing machines
 
 - **Problem.** A gateway that lost its CPU for one second never recovered, though it then had about as much as it had needed before. Copies of what was in its queue filled that queue.
 - **Choice.** [A later one](../bugs/starved-gateway.md) stands. In dbd6775 a primary sent no copy of what a gateway had queued, and the gateway gave a backlog in its tunnel two turns in three. That was taken out again.

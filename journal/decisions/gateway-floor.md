@@ -1,4 +1,5 @@
 # How much of a gateway's work can be avoided
+Area: Failover
 
 - **Problem.** Gateways take 22 µs of a request's 175 on an Intel machine, and should forward three times as much for each core as d2666eb did.
 - **Choice.** Before building each design that would avoid work, we measured the most that it could gain, with a switch that skipped the work outright. None was worth its price.

@@ -1,4 +1,5 @@
 # When a gateway is healthy
+Area: Failover
 
 - **Problem.** A gateway that its router could reach, and that could reach no node, stayed healthy and lost its share of the clients' packets.
 - **Choice.** While it seeks a primary, it probes four nodes every 50 ms. After ten rounds with no answer from any, it is unhealthy until one answers.

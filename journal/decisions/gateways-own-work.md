@@ -1,4 +1,5 @@
 # The gateway's own work
+Area: Failover
 
 - **Problem.** On a full machine, half of a forwarding thread's time was its own code, and half Linux's. The replay buffer was a tree, each answer had an allocation, and a busy thread sent twice a millisecond.
 - **Choice.** Keep the replay buffer in a ring (`gateway/src/ring.rs`). Leave the rest as it was.

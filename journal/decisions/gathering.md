@@ -1,4 +1,5 @@
 # How long packets gather in a gateway, and what they share
+Area: Failover
 
 - **Problem.** A thread with one or two services woke for each packet, and sent a datagram for each to a primary that reads once in an epoch. One with more held answers for up to 0.5 ms, however short the epochs.
 - **Choice.** Requests gather for an eighth of the time that the thread's quickest service takes to answer, and 2 ms at most. Answers wake it at once, unless more than one train would come in half of that time.

@@ -1,4 +1,5 @@
 # Receive buffers that grow as they are read
+Area: Running a program
 
 - **Problem.** Each connection could buffer 4 MB. Under overload the backlog lay there, as replicated state, and each request had come as a packet of its own.
 - **Choice.** Start at 64 kB. Grow to twice what the program reads in a round trip, and only while it keeps up.

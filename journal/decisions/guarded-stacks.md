@@ -1,4 +1,5 @@
 # The kernel's stacks have the protection key
+Area: Running a program
 
 **The problem.** A [stray write](../bugs/stray-write.md) could hit a carrier's stack while another thread was in a call, and so change that call's result or the kernel's records.
 

@@ -1,4 +1,5 @@
 # A drain hands over first, and a reboot keeps its seats
+Area: Operating and security
 
 - **Problem.** The drain of a full machine kept clients waiting for 3 to 4 s, and a reboot copied twice what a machine holds.
 - **Choice.** Hand each primary to a backup that exists, one at a time, and copy afterwards. For a reboot, only hand over.

@@ -1,4 +1,5 @@
 # Guards against hangs that count progress
+Area: Testing
 
 - **Problem.** Nearly every sandbox test failed after 120 s on the wall clock. On a host that gives a test a tenth of a core, sound tests take longer than that.
 - **Choice.** Count only time in which the test was not waiting for a core, start afresh at each committed step, and cap the CPU time of the whole run at 120 s (`tests/sandbox/hangs.rs`).

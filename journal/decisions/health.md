@@ -1,4 +1,7 @@
 # Health
+Area: Operating and security
+
+**In short.** The kernel checks the program from inside, with no epoch, and its sockets show a hang with no setting.
 
 ## The problem
 

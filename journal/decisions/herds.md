@@ -1,4 +1,5 @@
 # Waking only those that can go on
+Area: Running a program
 
 - **Problem.** A server with a process for each connection and one semaphore answered 150 requests a second of 4,000. Each `semop` woke every waiter of the set, and each
   of those read its operations again through the supervisor. After a failover, 500 children took 23 s to get their host processes.

@@ -1,4 +1,5 @@
 # A home core for each primary
+Area: Epochs
 
 - **Problem.** On a full machine a program, its primary and its backups each waited about as long for a core as they then ran, while a tenth of the cores was idle. Each start was on a cold core.
 - **Choice.** On a machine that is over half busy, a primary that takes 0.15 to 0.9 cores keeps its own thread and its program on one core. Its woken threads get no second carrier.

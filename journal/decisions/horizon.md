@@ -1,4 +1,7 @@
 # One queue and one horizon for a primary's input
+Area: Failover
+
+**In short.** Bytes are stale if input that may be newer has gone in.
 
 - **Problem.** A client gives a request up, and has a newer one confirmed. A replay or a frozen gateway then brings the old one, which undoes it. But a request just before a reset may also be a last one, which should go in.
   Nine rules dealt with that, in three queues of `replica-process`, with two estimates of each gateway's clock. The simulator ran none of them. Their last two fixes had each bred a bug, and two undos were still open:

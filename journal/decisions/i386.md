@@ -1,4 +1,7 @@
 # 32-bit programs
+Area: Running a program
+
+**In short.** Translate each call once at entry, describe each layout once, and emulate segments.
 
 **The problem.** Many servers that can't be rebuilt are for i386, and the sandbox refused them. Their calls have other numbers, registers and layouts, and their threads find their data through segments.
 

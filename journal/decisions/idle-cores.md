@@ -1,4 +1,5 @@
 # Spending idle cores on latency
+Area: Epochs
 
 - **Problem.** Epochs were three times as far apart as one costs, on any machine. Alone on eight cores, a service had p99 of 6 ms while seven of them did nothing.
 - **Choice.** The daemon tells its replicas how much of the machine is idle. From half to three quarters idle, the factor falls from 3 to 1.5.

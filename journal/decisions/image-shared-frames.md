@@ -1,4 +1,5 @@
 # The image: one copy-on-write mechanism for fork, undo and copying
+Area: Epochs
 
 - **Problem.** Forks, undo, copies and checkpoints all need a page's old bytes after the program has moved on.
 - **Choice.** Use one mechanism for all four: pages with reference counts, in tables that are shared too.

@@ -1,4 +1,5 @@
 # Clients that give up, slow machines and uneven links in the lab
+Area: Testing
 
 **Problem.** The worst faults of release 0.3 needed clients that time out and reconnect, or a machine that is slow and not dead. The lab's load never reconnected, and `dev fault` had only clean faults, so every such bug was found with tools from outside.
 

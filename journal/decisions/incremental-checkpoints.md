@@ -1,4 +1,5 @@
 # Checkpoints of what changed
+Area: Epochs
 
 - **Problem.** Each replica wrote its whole image whenever its log reached half that size. On a full machine that took 11 to 23 µs a request and 180 MB/s while it lasted, and doubled the median p99.
 - **Choice.** Each page's entry has a bit for each 64-byte line that has changed since the last checkpoint. A checkpoint adds those lines to a chain of files.

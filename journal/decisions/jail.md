@@ -1,4 +1,5 @@
 # The replica's jail
+Area: Operating and security
 
 - **Problem.** The process that parses hostile input ran as root, with the node's key and every service's files in reach.
 - **Choice.** It confines itself before it hears anyone: own user, namespaces, control group, seccomp list, key and base files.

@@ -1,4 +1,5 @@
 # Keeping a vote through a restart, and memory through a full disk
+Area: Failover
 
 - **Problem.** With one machine dead, a restart of one process held a service for good, and two full disks or two failed sandboxes did the same.
 - **Choice.** A marker in the machine's memory lets a process keep its vote; a broken disk is retried; a failed sandbox no longer ends its replica.

@@ -1,4 +1,5 @@
 # Keeping a copy that was given up
+Area: Sharing machines
 
 - **Problem.** A node that was away for over 15 s deleted its replicas on its return, and balance then sent it services whole. An unplanned reboot copied everything twice.
 - **Choice.** Keep the folder for an hour, and use it only as a source of pages for a new, empty replica. Balance and repairs prefer such a node.
@@ -24,7 +25,7 @@ An interruption leaves a folder without an assignment, which is deleted as befor
 |---|---|
 | Put the store back, as if the node had only been off | It would cost no disk writes. But its log has an old membership with its own seat, and its name would count in a rally. Two such disks are a majority of a group that no longer exists. |
 | The same under a new name | No rally counts it. But `recover` would be offered an hour-old copy, and every rule about empty newcomers would need a second look. |
-| **Read it as a copy that has lost its source** | The protocol sees an empty replica and one whole copy. Resuming [exists](../runs/restart-and-copy-stalls.md), its source checks the history, and 0.3 can be that source. |
+| **Read it as a copy that has lost its source** | The protocol sees an empty replica and one whole copy. Resuming [exists](../bugs/restart-and-copy-stalls.md), its source checks the history, and 0.3 can be that source. |
 
 The price is that the image is written to the disk again, and that records are sent whole, which matters for a service with millions of files.
 Only entries that the log itself shows to be committed are applied. A disk that was rolled back is then just an earlier state, and costs more lines. Any failed checksum drops all of it.

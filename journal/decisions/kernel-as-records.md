@@ -1,4 +1,5 @@
 # The kernel as records
+Area: Running a program
 
 - **Problem.** Each epoch must carry the kernel's changes, at a cost that doesn't grow with what exists, and miss none.
 - **Choice.** Keep state in tables that note each mutable borrow, and make a blocked call again from its start.

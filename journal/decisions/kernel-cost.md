@@ -1,4 +1,5 @@
 # What the kernel itself costs
+Area: Running a program
 
 - **Problem.** Once a trap is cheap, the kernel's own work counts, and a profile showed that most of it was descending B-trees.
 - **Choice.** Hash the tables that need no order, and keep descriptors in blocks of 32 that a `fork` shares.

@@ -1,4 +1,5 @@
 # The kernel in the program's address space
+Area: Running a program
 
 - **Problem.** Each system call crossed to another process and back, at 11 to 14 µs, and all calls of a service went
   through one thread. Redis ran at a sixth of its native speed, and Tomcat at a fifteenth.

@@ -1,4 +1,5 @@
 # Backups that lag, and links that crawl
+Area: Failover
 
 - **Problem.** A primary goes at its faster backup's pace, which hides the slower one until the primary dies.
 - **Choice.** Save a copy as an increment, get a late link going again, and have replicas write checkpoints in turn.

@@ -1,4 +1,5 @@
 # QUIC packets of 16 kB
+Area: Failover
 
 - **Problem.** Links took a third of the CPU of a service that ships whole pages, and quinn's work for each packet of 1,452 bytes was their largest part. An ordinary epoch was 20 to 30 packets.
 - **Choice.** Show QUIC a path that takes 16 kB, and cut each packet into datagrams beneath it (`wire/src/quic/fragments.rs`). Go back to packets of 1,200 bytes while the path loses them.

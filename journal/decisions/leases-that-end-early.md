@@ -1,4 +1,7 @@
 # A lease ends when its holder shows the new term
+Area: Failover
+
+**In short.** Appends and votes name the holders.
 
 **The problem.** After an election a new primary waited out every old lease, since votes said only how long any might run. A failover so cost 0.3 s even when the loss of the primary was known at once, and quicker detection gained nothing.
 

@@ -1,4 +1,5 @@
 # Mappings for the next child
+Area: Running a program
 
 - **Problem.** `fork`, `exit` and `wait` took four to six times as long as on Linux. A child that does nothing opens 13 windows, at six context switches each.
 - **Choice.** A host process keeps its mappings when its space ends. The next space takes over each that is exactly what a fault would give it.

@@ -1,4 +1,5 @@
 # The memory limit, before and after a restore
+Area: Running a program
 
 - **Problem.** A failover killed a program with 400,000 small files "for its memory limit", and `--memory` didn't count the kernel's objects.
 - **Choice.** Our own shortages are cured or become the machine's fault; objects are counted from the tables' contents; a restore forgives what a copy adds.

@@ -1,4 +1,5 @@
 # Live pages, with the image as their twin
+Area: Epochs
 
 - **Problem.** With the kernel beside the program, the supervisor no longer sees what is written. The old private mappings
   of the image also made each first write a copy, and each cut a round of remapping.

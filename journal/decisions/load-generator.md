@@ -1,4 +1,5 @@
 # Checking every answer
+Area: Testing
 
 - **Problem.** With many connections on the same keys, a lost or repeated write leaves no trace.
 - **Choice.** Use each key on one connection, and have each write return the value that it replaces.

@@ -1,4 +1,5 @@
 # Which replicas load first
+Area: Sharing machines
 
 - **Problem.** A machine that has rebooted loads up to 26 GB from one disk, evenly. A service that has lost another machine too then waits for nearly all of that, though it needs only its own part.
 - **Choice.** A replica that clients may be waiting for books the disk with each read, on the machine's shared times. The others pause while it is booked (`replica-process/src/load_turns.rs`).

@@ -1,4 +1,5 @@
 # The local cluster: control groups are its only record
+Area: Testing
 
 - **Problem.** On one machine, `kill` must be a power cut and `dev down` must leave nothing, even after a crash.
 - **Choice.** Give each machine a control group and a nameless network namespace, and keep no other record.

@@ -1,4 +1,7 @@
 # The segments of `modify_ldt` are the host's own
+Area: Running a program
+
+**In short.** The stand-ins and the instruction decoder are gone.
 
 **The problem.** Three entries of the global table [stood in](../bugs/reloaded-selector.md) for all of a process's local segments. With three or more of those, a selector that one thread had read named other memory in another.
 `passed_selector.c` read "its own" for "the reader's". No emulation can mend that, since neither reading a selector nor loading a valid one faults.

@@ -1,4 +1,5 @@
 # How long the log may grow
+Area: Epochs
 
 - **Problem.** A checkpoint was due when the log reached half of the image. So a quiet server of 2 GB could have a gigabyte of small epochs to read and apply after a power cut.
   And a heavy writer of 256 MB had its whole image written three times a second.

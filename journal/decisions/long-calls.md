@@ -1,4 +1,5 @@
 # Long calls
+Area: Running a program
 
 - **Problem.** One `sendfile` or write to a terminal could keep the kernel for seconds, so no other thread was served and no epoch was cut.
 - **Choice.** A call counts its work, pauses after 256 kB's worth, and is made again from its saved progress, as a blocked call is.

@@ -1,4 +1,5 @@
 # Measuring a full machine, for any version
+Area: Testing
 
 - **Problem.** One service under evenly spaced requests, on an empty machine, hides both queues and the cost of each system call.
 - **Choice.** Measure eight services under bursts, with a server that makes many calls, through the public commands alone.

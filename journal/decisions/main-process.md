@@ -1,4 +1,7 @@
 # Which process is the program
+Area: Operating and security
+
+**In short.** Tell the main process and then each other once, and take the crash of a daemon that listens for the program's.
 
 **A stop tells the main process, and when that has ended, each that is left, once. A daemon's crash is the program's, and `--pid-file` says which process is meant.**
 

@@ -1,4 +1,5 @@
 # Millions of files, and thousands of connections
+Area: Running a program
 
 - **Problem.** A promotion decoded every inode and name and built an index of them, which for two million files took so long that it was taken for a hang.
 - **Choice.** Keep them in buckets of 32 that are fetched on first touch, and order names by hash, so that there is no index.

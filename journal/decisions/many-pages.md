@@ -1,4 +1,5 @@
 # Programs that write many pages
+Area: Epochs
 
 - **Problem.** A Java server with 1 GB and 50 MB/s of garbage had p99 of 254 and 286 ms, against 0.3 natively. Filling 2 GB took 10 to 11 s.
 - **Choice.** One pass compares, encodes, keeps for undo and patches each page, and threads share out the granules. Comparing ahead of the cut was built, and lost.

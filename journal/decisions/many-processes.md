@@ -1,4 +1,5 @@
 # Starting a thousand processes
+Area: Epochs
 
 - **Problem.** A flood of 1,000 connections kept a forking server's last client waiting for 2 to 4 s. With a semaphore, 1,000 children carried 1,000 to 2,700 requests a second, and almost none for 4 s after a crash. Earlier profiles had been flat.
 - **Cause.** Timing each of the supervisor's requests, and not its CPU, showed five things, most of them waits.

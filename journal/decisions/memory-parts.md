@@ -1,4 +1,5 @@
 # Memory in parts, with a policy that only plans
+Area: Running a program
 
 - **Problem.** The sandbox's memory was one object with 34 fields, methods in 16 files and no assertion. Its predictors were mixed with the code that maps, and some read the host's clock.
   So a test reached a rare path only with gigabytes and a crowd, and nothing showed that a guess could cost only time.

@@ -1,4 +1,7 @@
 # A model of records, founding and recovery
+Area: Failover
+
+**In short.** What it found, and why a restored etcd can let a forgotten gateway vouch.
 
 **The problem.** The losses around `recover` and a lost etcd were in code that neither the simulator nor a model reached. So the design that replaced it was modelled first (`simulator/tests/model/authority`).
 The model calls the product's own `Table::merge`, `Acknowledgements`, `recovery::next`, `recovery::finish` and `founding::next`, and caches their answers.

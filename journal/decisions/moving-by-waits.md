@@ -1,4 +1,5 @@
 # Moving by what clients feel
+Area: Operating and security
 
 [Trials and margins](room-by-trials.md) have since been added.
 

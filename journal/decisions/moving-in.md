@@ -1,4 +1,7 @@
 # A machine moves in as it is
+Area: Operating and security
+
+**In short.** Its root, its stop script, and a staged record that an old daemon can't read.
 
 **Problem.** `--image` refused a root folder and its tar. A restart skipped the stop script, and so the last save. Even a stopped service took the old machine's address, so nothing could be readied beforehand.
 

@@ -1,4 +1,5 @@
 # The operator names what a release owns
+Area: Operating and security
 
 **Problem.** An update replaced a table named `accounts.yaml` and kept its log, and 20 synced payments moved to another account. It was the sixth case of one kind
 ([the others](../bugs/update-mixes-tables.md)). The rule went by endings, folder names, times of access and words such as `redo`, and a table that is only read makes the same calls as a page.

@@ -1,4 +1,7 @@
 # A mark excuses only its own bug, and tests that were wrong
+Area: Testing
+
+**In short.** A stall must begin in the fault, end soon after it, and show its cause.
 
 ## The problem
 

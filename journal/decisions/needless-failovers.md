@@ -1,4 +1,5 @@
 # Failovers that had no cause
+Area: Failover
 
 - **Problem.** On a crowded machine a live node was now and then suspected by both its peers for 200 to 360 ms, which failed three tests. And a gateway that returned could depose a healthy primary.
 - **Choice.** Log why a replica is suspected and when a tick was late. That showed one cause for both: a gateway's start held a core inside Linux. Its device now has no queueing discipline.

@@ -1,4 +1,7 @@
 # Deleting timelines and trials
+Area: Failover
+
+**In short.** The migration, control in the simulator, and the tests that were replaced.
 
 **The problem.** A recovery used to force a new *timeline* on the old group, and could be undone while it was *on trial*. So Raft had a step that lowered its term, and three sentinels carried the rest.
 [It could still lose answers](../bugs/recovery-that-strikes-later.md). A recovery now makes a successor under a new id, and all of that is gone: `trial.rs`, `lookout.rs`, `primary/fencing.rs`, `go_back`, and the gateway's saving of recoveries.

@@ -1,4 +1,5 @@
 # Numbered releases, and one place for old formats
+Area: Operating and security
 
 **Problem.** 7ba0775, e60a440 and 2f1c1fe4 all call themselves 0.1.0. With equal dependencies, `apt install` of a new package said that the newest version was there, and succeeded. No test built the package.
 And 44 comments spoke of "the last release", which meant 7ba0775 in some and e60a440 in others.

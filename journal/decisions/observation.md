@@ -1,4 +1,5 @@
 # Watching a fleet without writing to etcd
+Area: Operating and security
 
 - **Problem.** Latency and throughput change all the time, and etcd should not.
 - **Choice.** Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.

@@ -1,4 +1,7 @@
 # One rule for a client's old bytes
+Area: Failover
+
+**In short.** Let them age except in a hold, ask the client about stale ones, and put the replay first.
 
 Two bugs were opposite mistakes. A gateway [brought requests that their clients had long given up](../bugs/abandoned-request-comes-late.md), and a failover [lost what clients had sent before a reset](../bugs/request-before-a-reset.md).
 Their first fixes guessed what the client meant: from 50 ms between bytes and reset, 2.5 s of waiting, 5 s of keeping, and gaps of 1 s in other traffic. Each guess left a known issue, and an idle service looked like one that held.

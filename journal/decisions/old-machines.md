@@ -1,4 +1,7 @@
 # Standing in for an old machine
+Area: Running a program
+
+**In short.** Keep its name, MAC address and sysctls in the spec, and multicast within the service.
 
 **The problem.** A server that can't be rebuilt expects the machine that it was set up on. An independent check by a model found that a host name, a MAC address and sysctls could not be set,
 that `ip addr show eth0` and `setarch --uname-2.6` failed, and that a server which joins a multicast group did not start.

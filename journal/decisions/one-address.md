@@ -1,4 +1,5 @@
 # Clients on two machines with one address
+Area: Failover
 
 - **Problem.** A new primary asked the gateways who reaches a client's *address*. With containers or NAT two did, the first won, and the other's connections hung.
 - **Choice.** It asks who has seen that *connection*, guesses only when nobody has, and believes a bare reset only from the connection's carrier.

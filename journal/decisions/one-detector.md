@@ -1,4 +1,5 @@
 # One detector, and slow is not dead
+Area: Failover
 
 - **Problem.** A replica that took 1.5 s over a restore, or waited for a core, was taken for stuck, and its successor met the same. Rules in four places guessed at overload.
 - **Choice.** The daemon looks at a late process's main thread. One that works or waits for a core is *busy*, and nobody's patience with it runs out. All of it is one crate, which the simulator runs.

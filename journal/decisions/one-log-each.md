@@ -1,4 +1,5 @@
 # One log for each replica, not one for the node
+Area: Epochs
 
 - **Problem.** A full machine has 24 logs, and each commit flushes two of them. One log for the node could share flushes between services.
 - **Choice.** Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.

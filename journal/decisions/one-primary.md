@@ -1,4 +1,7 @@
 # One primary, for the product and the simulator
+Area: Failover
+
+**In short.** A state machine with no I/O, one enum for the program's life, and one table of timers.
 
 **All that a primary decides is in one crate with no I/O and no clock. Its host supplies two traits, and the order of a turn is written once.**
 

@@ -1,4 +1,5 @@
 # One signed record, and one merge
+Area: Failover
 
 **Decision.** Each service has one signed record, which names what it replaces. Everyone orders records by one pure function, and a step that needs other machines waits for
 the digest of the very record. [The manual](../../docs/internals/records.md) has the rules.

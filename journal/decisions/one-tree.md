@@ -1,4 +1,7 @@
 # One tree for each service
+Area: Operating and security
+
+**In short.** Copy a machine's system files once, name them in a manifest, and give a replica that only when its node has them all.
 
 ## The problem
 

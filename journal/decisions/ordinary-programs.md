@@ -1,4 +1,5 @@
 # Running programs as their packages expect
+Area: Running a program
 
 - **Problem.** A user will type `nginx`, and expect Debian's own settings to work.
 - **Choice.** Show the folders of `/var` and `/run` without their files, and add capabilities and a locked shadow file.

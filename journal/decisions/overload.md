@@ -1,4 +1,5 @@
 # A fleet that is only busy
+Area: Sharing machines
 
 - **Problem.** In a fleet short of CPU, slowness passed for death, and each failover added load.
 - **Choice.** Run heartbeats in real time, and lengthen every patience under overload.

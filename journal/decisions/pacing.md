@@ -1,4 +1,5 @@
 # How often to cut
+Area: Epochs
 
 - **Problem.** Cuts took all the time that requests left, and more of them did not lower p99.
 - **Choice.** Keep epochs 800 µs apart, if output came while one was in flight.

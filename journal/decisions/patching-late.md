@@ -1,4 +1,5 @@
 # Patching the image after the program has gone on
+Area: Epochs
 
 - **Problem.** A heavy writer and its supervisor worked at the same time for only 7% of it. One service shipped 370 MB/s, where the link allows 500.
 - **Choice.** The pause only compares and encodes. The image is patched from the epoch afterwards. Three things that stopped the program again at once are gone.

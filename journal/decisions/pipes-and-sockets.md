@@ -1,4 +1,5 @@
 # Pipes and sockets in a kernel that can't sleep
+Area: Running a program
 
 - **Problem.** A blocked call is only a record, and some of Linux's behaviour did not fit that.
 - **Choice.** Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.

@@ -1,4 +1,5 @@
 # Private pages over the image
+Area: Epochs
 
 - **Problem.** With [live pages](live-pages.md), a promoted backup and a forked child had to copy every page that they read. A failover at 2 GB stalled for 2.1 s, and a full machine for 17 s.
 - **Choice.** A process maps the image privately. The host copies a page when it is written, and that draft is kept, and compared with the image at each cut that follows a write.

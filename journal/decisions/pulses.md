@@ -1,4 +1,5 @@
 # Noticing a crash in 50 ms
+Area: Operating and security
 
 - **Problem.** With leases that end early and a warm sandbox, the 160 to 200 ms of detection were most of a crash's stall.
 - **Choice.** A busy primary's node sends a pulse every 10 ms. A backup campaigns when those have stopped for 50 ms, and the primary itself has sent it nothing for 40.

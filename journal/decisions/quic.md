@@ -1,4 +1,5 @@
 # One transport between replicas: QUIC
+Area: Failover
 
 - **Problem.** Links were TCP, steered by switching its congestion control, with a home-made transport of datagrams beside it for when that failed.
 - **Choice.** `quinn-proto`, with our own congestion window and timers. TLS over TCP is left to introduce two processes, and to carry whole copies.

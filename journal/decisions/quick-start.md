@@ -1,4 +1,5 @@
 # Starting a fleet
+Area: Sharing machines
 
 - **Problem.** Forty services on eight machines took 82 s to start with 0.3, and 54 s at 4191a199, with 34 `degraded` events. The disks implied 20 s.
 - **Choice.** A backup counts as having clients only while its primary tells of leases. A program that has sent no packet waits for its slower backup.

@@ -1,4 +1,5 @@
 # Declared realms
+Area: Failover
 
 - **Problem.** The primary worked out from sequence numbers whether two gateways reach the same machine, though [no packet can tell](../bugs/unheard-reset.md). The default assumed that they might not,
   so a fleet behind routers waited 15 minutes for a rebooted peer, and kept [calling through a gateway without a link](../bugs/calls-through-a-withdrawn-gateway.md).

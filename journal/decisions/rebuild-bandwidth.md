@@ -1,4 +1,5 @@
 # Keeping rebuilds out of the way of epochs
+Area: Sharing machines
 
 - **Problem.** After a rack is lost, whole images travel beside live epochs, and take cores and disk as well as the link.
 - **Choice.** Copies have their own connections, and book one budget for each node. They slow down while they wait for cores, and are written to disk gently.

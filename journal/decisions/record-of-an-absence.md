@@ -1,4 +1,7 @@
 # Two old disks were believed after a gateway's silence
+Area: Failover
+
+**In short.** Disks that show one wait for the witnesses.
 
 - **Showed.** One copy was off. The two other disks were rolled back, and the gateways stayed off until the nodes were up. `exec` then read 1 where 21 had been confirmed. The service held only once a gateway was back.
 - **Cause.** A rally of all disks gave a silent gateway 1 s. That is right if each commit is on a disk that is not old. With one copy away, the two others may be the only ones that had it.

@@ -1,4 +1,5 @@
 # Processes that hand over to each other
+Area: Epochs
 
 - **Problem.** A server with a process for each connection fell behind for good on busy cores, with no fault: by 7 s after 8 s of `bench machine --program forks`.
 - **Cause.** A process with a woken thread always got a CPU of its own, so each request woke an idle core, and up to four carriers fought for the kernel's lock.

@@ -1,4 +1,7 @@
 # New files with no restart, and freeing the old ones
+Area: Operating and security
+
+**In short.** A reload is an update, and a blob goes only behind a checkpoint.
 
 **Problem.** A key could be renewed only by a restart, or by `cp`, after which `apply` refused the whole fleet file. And whatever `cp` had brought stayed for good: twenty deleted files of 5 MB made each export 100 MB larger.
 

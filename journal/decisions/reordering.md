@@ -1,4 +1,5 @@
 # Replica links that reorder or lose packets
+Area: Failover
 
 - **Problem.** Linux takes an overtaken packet for lost, so a little jitter between replicas stalled clients for seconds.
 - **Choice.** Also send epochs as datagrams while a link is late and reorders.

@@ -1,4 +1,5 @@
 # Repairs at their budget
+Area: Sharing machines
 
 - **Problem.** On twelve machines a copy of 2 GB ran at 55 MB/s, with a budget of 100 and a link of 300. With 10 ms of jitter between nodes, copies fell to 3 MB/s.
 - **Choice.** A repair's disk writes grow with their backlog. Lost budget is made up for. A busy source declines. A connection that reorders is given up for the replicas' link.

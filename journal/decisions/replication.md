@@ -1,4 +1,5 @@
 # Replication: what Raft decides, and what a restart means
+Area: Failover
 
 - **Problem.** Raft assumes that a member remembers its votes and its log, and ours may come back with an old disk.
 - **Choice.** Treat each restarted replica as a stranger with no vote, and change members through joint rosters.

@@ -1,4 +1,5 @@
 # A realm is required
+Area: Failover
 
 - **Problem.** Between gateways that declared no realm, the primary guessed whether an address meant one machine. [No packet can tell](../bugs/twin-gets-datagrams.md), so two bugs stayed open:
   a machine that had never asked got 79 of another's datagrams in 4 s, and [a rebooted peer's reset went unheard](../bugs/unheard-reset.md). Each proof that was added had bred another bug.

@@ -1,4 +1,5 @@
 # Rights for each holder, and revocation by name
+Area: Operating and security
 
 - **Problem.** Any node could overwrite another's records in etcd, and no certificate could be taken back.
 - **Choice.** Make each node and gateway a user of its own in etcd, and revoke by name.

@@ -1,4 +1,7 @@
 # Rollouts
+Area: Operating and security
+
+**In short.** The command does the watching, and undoes only what no client can miss.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Where a primary would get more, and when a difference is chance
+Area: Operating and security
 
 - **Problem.** [Moves by waits](moving-by-waits.md) judged a backup's machine by its idle time, so [a starved primary stayed](../bugs/starved-primary-stays.md) beside machines that were only busy.
   And they took three readings for proof, so a host that withholds time in bursts moved sound primaries: about 100 handovers in 300 s among 40 services on eight separate machines.

@@ -1,4 +1,5 @@
 # A period that follows the room that there is
+Area: Epochs
 
 - **Problem.** The period was 7 ms times the machine's busy share. A full machine so left a third of its cores idle while requests waited for their round. One with sixteen services had rounds that it could not afford.
 - **Choice.** The period is 12 ms with up to 15% of the cores idle, and halves for each further 16%, down to 0.75 ms. That share falls at once, and rises by a quarter of the difference in each half second.

@@ -1,4 +1,5 @@
 # Rounds, with a period that follows the machine's load
+Area: Epochs
 
 - **Problem.** A full machine had p99 of 19 ms, and one service alone on idle cores had 12. The interval was three times a commit's time, up to 6 ms, and counted from the cut.
 - **Choice.** A primary works in rounds: take the input, let the program finish, take what came meanwhile, cut. Rounds begin a period apart, which is the machine's busy share times 7 ms.

@@ -1,4 +1,7 @@
 # Routes that follow the gateways
+Area: Failover
+
+**In short.** Gateways state a rank and never withdraw while they forward; routers take the best, by BGP or without.
 
 ## The problem
 

@@ -1,4 +1,7 @@
 # Running the tests
+Area: Testing
+
+**In short.** A process and cores for each cluster test, the longest first, and the evidence at the end.
 
 ## The problem
 

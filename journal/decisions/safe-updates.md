@@ -1,4 +1,7 @@
 # Updates that destroy nothing by accident
+Area: Operating and security
+
+**In short.** Rehearse each on a copy of the kernel, and change only code freely where the program has written.
 
 **Rehearse each update on a copy of the kernel before anything is stopped, and judge files by one rule: in a folder where the program has written, only code changes freely.**
 

@@ -1,4 +1,5 @@
 # Copies that are saved as they arrive, and that end
+Area: Sharing machines
 
 - **Problem.** A new replica first took its whole copy into memory, and then exported all of it again for its checkpoint. It counted only after that.
   And a program that rewrote 520 MB on links of 1 Gb/s outran each copy: there were nine in 150 s, and it stayed `degraded`.

@@ -1,4 +1,5 @@
 # Comparing the copies while the service runs
+Area: Epochs
 
 **Problem:** nothing checked that a backup's image equals the program's live state, so one missed write stayed hidden until a failover.
 **Choice:** two comparisons ride on the cuts: live state against the primary's image, and checksums of that image against each backup's. A difference is shipped again.

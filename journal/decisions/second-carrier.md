@@ -1,4 +1,5 @@
 # When a second carrier pays
+Area: Running a program
 
 - **Problem.** A batch of requests always seemed long enough for a second carrier. The threaded server then took 83 µs a request, against 54 with `--cpus 1`, and a full machine's p99 was 67 ms against 25.
 - **Choice.** Count brief threads for a sixteenth of their time, disbelieve one long burst, and keep to one carrier while half of the entries to the kernel wait for its lock.

@@ -1,4 +1,5 @@
 # Test equipment in an executable of its own
+Area: Testing
 
 - **Problem.** The packaged command held benchmarks, campaigns and local clusters, and every operator's command asked whether it was in one.
 - **Choice.** Move them to `understudy-lab`, and let any cluster's folder name the network namespace from which it is reached.

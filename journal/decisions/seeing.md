@@ -1,4 +1,7 @@
 # Logs, lasting events and viewers
+Area: Operating and security
+
+**In short.** Every replica writes to its journal, the controller stores events in etcd, and a viewer gets a list of calls.
 
 **The problem.** A model tried the product as a fleet's operator would. Keeping logs took a `logs -f` for each of 2,400 services. After the control daemons were restarted one at a time, `events` went from 1,258 lines to none.
 And the help desk needed the certificate that can export or remove everything. The options below were weighed by reasoning: only the chosen ones were built.

@@ -1,4 +1,5 @@
 # A service's life
+Area: Operating and security
 
 - **Problem.** A running service could only be removed. Whatever changes one must happen once or not at all, through failovers.
 - **Choice.** Actions are plain data that the kernel remembers; changes are an intent in etcd that each primary works towards; files go in as blobs.

@@ -1,4 +1,5 @@
 # The program maps the image, and faults tell us what it writes
+Area: Epochs
 
 - **Problem.** The supervisor must reach the program's memory, and learn which pages it writes.
 - **Choice.** Map the image shared and write-protected, and trap each first write.

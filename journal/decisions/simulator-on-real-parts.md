@@ -1,4 +1,5 @@
 # The simulator runs the real TCP, queue, primary and `reconcile`
+Area: Testing
 
 ## The problem
 

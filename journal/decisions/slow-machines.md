@@ -1,4 +1,5 @@
 # Leaving a machine that is slow
+Area: Operating and security
 
 The trials of cores have since [been replaced](moving-by-waits.md).
 

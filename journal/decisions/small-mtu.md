@@ -1,4 +1,7 @@
 # Small MTUs, and BFD's ports
+Area: Failover
+
+**In short.** A datagram that doesn't fit travels as two halves. A rule makes BFD's port lawful, and a gateway without BFD ranks lower.
 
 ## A network under 1,500 bytes
 

@@ -1,4 +1,5 @@
 # Stand-ins: repairs that begin after two seconds
+Area: Operating and security
 
 - **Problem.** [On eight machines](../runs/eight-machines.md) a lost rack's first copy began after 15 s, and three copies were back after 22 to 24 s. The bytes implied 2 or 3.
 - **Choice.** Replace a silent replica on its peers' word, keep it until it would have been given up anyway, and give it its seat back if it returns.

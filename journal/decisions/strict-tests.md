@@ -1,4 +1,5 @@
 # Fault tests that had been made lighter
+Area: Testing
 
 - **Problem.** Three fault tests were made lighter after they failed, and five more changes to tests and the checker had been seen only by their author.
 - **Choice.** Mend the placement bug, restore every load, and have an independent check go over the five.

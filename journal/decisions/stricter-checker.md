@@ -1,4 +1,5 @@
 # A checker that excuses less
+Area: Testing
 
 - **Problem.** The campaign passed services that answered seconds late, or that held for good after their replicas had ended themselves.
 - **Choice.** Judge each request's wait, and work out from the faults alone who should still have a vote.

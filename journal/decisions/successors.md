@@ -1,4 +1,5 @@
 # Pending services, and recovery by a successor
+Area: Operating and security
 
 **Problem.** Two things were driven by a command, and guarded by timers. A `run` whose first node died stayed `starting`, because nobody could tell that its one order would never be carried out.
 `recover --accept-loss` forced a term on the old group, and could take effect long after it had failed, or leave the old pair serving through a gateway that had missed it.

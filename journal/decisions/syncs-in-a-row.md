@@ -1,4 +1,7 @@
 # Fewer syncs in a row after a restart
+Area: Failover
+
+**In short.** Six became four, and the simulator counts them.
 
 **The problem.** Tests of restarts and power cuts used half of their 3 s on a quiet machine, and failed when the disk was busy. The simulator never noticed, because its syncs took 5 ms at most.
 Its new mix `slow-syncs` gives every disk syncs of 100 to 400 ms, and counts the longest run of syncs between a restart and the first answer in which each began after the last had ended. That was six:

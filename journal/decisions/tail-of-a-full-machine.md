@@ -1,4 +1,5 @@
 # The last milliseconds of a full machine's p99
+Area: Epochs
 
 - **Problem.** `bench machine --duration 60s` had a worst p99 of 13.5 to 15.1 ms, where the target is 10. Ten seconds with small heaps had about 9.
 - **Choice.** Rest far longer after a huge page that was slow. Where there is room, take further input after a shorter run, and rest between the slices that a backup applies.

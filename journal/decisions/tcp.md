@@ -1,4 +1,5 @@
 # A TCP for held output
+Area: Running a program
 
 - **Problem.** A connection must go on from any committed epoch, and its packets may be held for minutes.
 - **Choice.** Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.

@@ -1,4 +1,5 @@
 # Seeing three copies, and stopping a drain at each step
+Area: Testing
 
 - **Problem.** A handover is too short for `status` to show whether there were always three copies.
 - **Choice.** Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.

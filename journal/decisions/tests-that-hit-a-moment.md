@@ -1,4 +1,5 @@
 # Tests that must hit a moment
+Area: Testing
 
 - **Problem.** A test that sleeps to reach a moment passes without testing it when the machine is slow, and says nothing. Of about 85 sleeps in the cluster's tests, two did that, in six tests.
   One said so in a comment. The other accepted "the export was in time" as a second outcome.

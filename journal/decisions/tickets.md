@@ -1,4 +1,5 @@
 # One handshake for each node and gateway
+Area: Failover
 
 - **Problem.** Every replica shook hands with every gateway, with the node's key, on the thread that forwards. A gateway that restarted among 2,400 services stalled clients for 23 s.
 - **Choice.** Only daemons shake hands. A daemon derives a ticket for each replica process, and a gateway derives the same keys from a datagram's header.

@@ -1,4 +1,5 @@
 # What a packet costs a gateway
+Area: Failover
 
 - **Problem.** A gateway had one thread, and moved each packet with its own calls. One connection carried 70-89 MB/s, and gateways were a large part of a request's cost.
 - **Choice.** A thread for each share of the services, trains of datagrams and large segments at the devices, idle ACKs that wait for company, and turns by the clock when busy.

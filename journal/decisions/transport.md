@@ -1,4 +1,5 @@
 # Transport: TLS between replicas, Noise to the gateways
+Area: Failover
 
 - **Problem.** All traffic must be authenticated and encrypted, and never accepted twice, even after a restart.
 - **Choice.** Use mutual TLS between replicas, and Noise over UDP to gateways and for heartbeats.

@@ -1,4 +1,5 @@
 # The trap, and what it costs
+Area: Running a program
 
 - **Problem.** Every system call must reach the supervisor, by code that the program can jump into.
 - **Choice.** Raise a signal with seccomp, and wait for the supervisor in a seccomp notification.

@@ -1,4 +1,5 @@
 # Who gets a CPU, and how a carrier waits
+Area: Running a program
 
 - **Problem.** A thread that woke went to the back of one queue, behind every computing thread's slice. And two processes that
   answer each other each slept in the host between messages.

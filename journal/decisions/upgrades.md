@@ -1,4 +1,5 @@
 # Upgrades: write the old format until everyone reads the new
+Area: Operating and security
 
 - **Problem.** During an upgrade a service's replicas run two releases, and any may have to take over.
 - **Choice.** Go on writing the old format until every node reads the new, and let each connection speak its older end's version.

@@ -1,4 +1,5 @@
 # Voting from the log, and loading the leader first
+Area: Sharing machines
 
 - **Problem.** After a power cut, a service of 2 GB answered after 6.8 to 8.8 s. Each of its three replicas read 2.3 to 3.3 GB before it said a word, and a rally needs all three. A real machine has 24 replicas on one disk, of which eight will lead.
 - **Choice.** A replica with a large checkpoint reads its log and joins. Its image loads on another thread, the best log's first. It can lead only once that is done.

@@ -1,4 +1,5 @@
 # A warm sandbox on each backup
+Area: Operating and security
 
 - **Problem.** A new primary ran no thread for 30 to 45 ms, and then ran cold. A handover kept clients waiting for 110 to 320 ms.
 - **Choice.** Backups make the host processes and their mappings beforehand, from footprints in the image. A promotion checks each mapping as a forked child's leftovers are checked.

@@ -1,4 +1,7 @@
 # Timing what clients feel
+Area: Operating and security
+
+**In short.** The primary times a sample of requests by stage, and divides each wait among its causes.
 
 **The problem.** A server that took 200 ms a request showed no time over 10 ms in `top` or `status`. At 4,000 requests a second, clients had a p99 of 9.9 ms,
 and `hold_seconds`, which the manual called the one that clients feel, had 2.9. A service at its own `--cpus` was reported as an overloaded machine.

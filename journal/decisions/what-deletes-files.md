@@ -1,4 +1,7 @@
 # What deletes a program's files
+Area: Operating and security
+
+**In short.** Every place that deletes, replaces or hides one, its evidence, and how it fared under faults.
 
 **Nothing automatic deletes what a program has written. An override reaches a written file only by that file's own name, and only once.**
 

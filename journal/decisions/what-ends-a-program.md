@@ -1,4 +1,7 @@
 # What ends a program
+Area: Operating and security
+
+**In short.** Each place, the evidence that it acts on, and how it behaved in interruptions and outages.
 
 ## The problem
 

@@ -1,4 +1,7 @@
 # What resets a connection
+Area: Failover
+
+**In short.** Every such place, its evidence, and what an outage does to it.
 
 Not having heard, an error and an outage are no evidence that a peer has gone. This is every place that ends a connection or drops what it has sent, found by searching `tcp` for `Ending::` and `abort`.
 Paths are in `crates/program/tcp/src`.

@@ -1,4 +1,7 @@
 # A whole machine
+Area: Running a program
+
+**In short.** Make `/proc` and `/sys` from tables by subject, accept settings that change nothing and name them, and add handles, filters and polls.
 
 **The problem.** Of 18 ordinary servers that no test named, four failed for want of something that a real machine has. Tarantool waited for its standard input.
 Traffic Server died in hwloc, which found no topology. OpenSearch wanted a larger `vm.max_map_count`, and a seccomp filter. NFS-Ganesha exported nothing without file handles.

@@ -1,4 +1,7 @@
 # One mapping for a heap, protected where it is touched
+Area: Epochs
+
+**In short.** A thousand processes are back within a second, and a witness shows the pages that the host has reclaimed.
 
 **Problem.** A server of many processes came back from a crash or a drain more slowly than impatient clients reconnect. A forking server with 700 connections and
 1 GB of shared heap stayed at about 500 answers a second for the 90 s that were watched, with its cores half idle. 100 workers that read their parent's table of

@@ -1,4 +1,7 @@
 # Witnesses are the gateways that a group uses
+Area: Failover
+
+**In short.** Dropping a silent one, and the simpler rule that the model refuted.
 
 **The problem.** A majority with a rebooted member went on only by the word of every gateway in the cluster, and a lost rack usually takes one along.
 With nine nodes in three racks, a rack's loss and then one reboot left 2 to 4 of 8 to 12 services holding until `recover --trust-disks`. So did a rack that came back after another machine had died.

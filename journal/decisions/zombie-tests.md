@@ -1,4 +1,5 @@
 # Testing zombies: catch the primary at the system call
+Area: Testing
 
 - **Problem.** A primary that is paused at random nearly always wakes with nothing to send, so a test would pass with no fence.
 - **Choice.** Trace it until it enters the call that sends answers, and pause it there.

@@ -1,4 +1,5 @@
 # The baseline
+Area: Measurements
 
 - **Problem.** Later work needs a yardstick.
 - **Choice.** Mark the first version that worked, which is Remus as published: whole pages, every 25 ms.

@@ -1,4 +1,7 @@
 # Changed and deleted tests
+Area: Tests and upkeep
+
+**In short.** An independent check by a model of whether each is as strict as before.
 
 A test may be replaced only by one as strict, and that needs an independent check. This is that check, by a model that wrote none of these changes. Another model checked [the last section](#replication-and-the-simulator).
 

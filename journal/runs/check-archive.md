@@ -1,4 +1,7 @@
 # An independent check of the archive, by a model
+Area: Independent checks
+
+**In short.** A clock that jumped deleted a history; what held; and the filter of a small path.
 
 It went by the manual, on a crowded machine, with small services: Redis, a forking Python server with SQLite and mapped files, and one that maps, discards, truncates and forks at random.
 

@@ -1,4 +1,7 @@
 # An independent check of moving by waits
+Area: Independent checks
+
+**In short.** No loss; a primary that went back and forth beside a node in maintenance, and an outage that `why` made up.
 
 By a model that wrote none of it. Test builds ran 3 to 5 nodes on four cores that other work shared, so the waits are no measure of speed.
 Redis and a threaded server had checked loads of 1,000 to 2,000 requests a second. Half of the clients gave up after 0.3 s. Most cases ran once.

@@ -1,4 +1,7 @@
 # An independent check before the release
+Area: Independent checks
+
+**In short.** A hung canary that passed after a failover, a restore beside an old etcd, and the promises on the final code.
 
 A model that wrote none of this code ran what had not run lately, tried what had never been checked, and read and attacked the changes since e60a4401 that bear on safety.
 **No client saw a lost update, wrong answer or reset.** It found a way for an aborted request to come late, a hung program that passed for healthy, an outage, and long stalls.

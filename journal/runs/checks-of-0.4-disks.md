@@ -1,4 +1,7 @@
 # An independent check of the parity, voting from the log, and changed lines
+Area: Independent checks
+
+**In short.** Two damaged blocks in a last batch can lose answers, as in 0.3; all else held.
 
 By a model that wrote none of them. It ran real daemons under a load that checks each answer, with heaps of 70 to 90 MB, which give checkpoints that load on another thread.
 Stopping that one thread held a load for as long as a case needed. The machine's load average was over 100, so the waits prove little.

@@ -1,4 +1,7 @@
 # The checks of the fixes for known losses
+Area: Independent checks
+
+**In short.** What each found, and what the horizon costs in last requests.
 
 Each group of fixes had an independent check by a model that wrote none of its code. Each ran real clusters with scripts of its own, judged the tests that had been changed, and mended what it found. Those mends have tests, and no second independent check. The machine's load average was mostly between 100 and 200, on 32 cores.
 

@@ -1,4 +1,7 @@
 # An independent check of quick failovers, backups and rollouts
+Area: Independent checks
+
+**In short.** No loss or wrong answer; a restore that held its service for minutes, and a core that held a worker for seconds.
 
 A model that wrote none of this code read the changes since 1fe0b506 that bear on safety, and attacked them on real daemons. **It found no lost update, wrong answer or reset.** It found one outage and one stall.
 

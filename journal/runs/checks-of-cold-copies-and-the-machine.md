@@ -1,4 +1,7 @@
 # An independent check of cold copies, merged starts and the whole machine, by a model
+Area: Independent checks
+
+**In short.** No lost write; filters see clock readings that Linux hides from them.
 
 All ran on four cores of a machine whose load was 40 to 160. No lost write, early output or panic was seen.
 

@@ -1,4 +1,7 @@
 # An independent check of kept copies and repairs
+Area: Independent checks
+
+**In short.** No wrong byte, and base files that outlast their copy.
 
 By a model that wrote none of it, with a release build of 4ffb9441, on four cores that a test suite shared. No wrong answer, reset or loss was seen. One promise was too strong.
 

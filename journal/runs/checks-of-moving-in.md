@@ -1,4 +1,7 @@
 # An independent check of moving in, reloads and freeing
+Area: Independent checks
+
+**In short.** No file or signal was lost, and a tar that was cut off passed as whole.
 
 An independent check, by a model, of [moving in](../decisions/moving-in.md) and [reloads and freeing](../decisions/reloads.md). It ran on local clusters with BGP, on four cores of a crowded machine.
 

@@ -1,4 +1,7 @@
 # Independent checks of lost racks, clients and upgrades
+Area: Independent checks
+
+**In short.** What held, and the leads.
 
 Models that had written none of the code checked f85fa98 on real daemons, with small services. Each find has a file of its own. This is what held.
 

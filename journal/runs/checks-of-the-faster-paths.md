@@ -1,4 +1,7 @@
 # An independent check of the faster paths, five replicas and 32-bit programs
+Area: Independent checks
+
+**In short.** Two narrow wrong answers and a hang, the promises under fresh seeds, and how the checker can report a forgotten write in a sound history.
 
 A model that wrote none of this code read the changes and attacked them on real daemons. **It found no lost update or reset.** It found two narrow ways to a wrong answer, and one hang.
 

@@ -1,4 +1,7 @@
 # An independent check of the third design
+Area: Independent checks
+
+**In short.** The known losses, and attacks on each change to the protocol and to write tracking.
 
 A model that wrote none of this code ran the reproducers of the known losses, attacked what had only been read, and then each change to the protocol and to write tracking. **It found no lost update, wrong answer or reset.**
 

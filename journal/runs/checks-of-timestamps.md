@@ -1,4 +1,7 @@
 # An independent check of timestamps and the last fixes of losses
+Area: Independent checks
+
+**In short.** A held echo slowed clients, and three adjacent blocks lose what 0.3 kept.
 
 A model that wrote none of this code ran local clusters with Linux clients, on four cores of a machine whose load average was over 100. It judged [the changed tests](changed-tests.md#the-last-open-losses-and-a-balance-that-is-not-promised) too.
 

@@ -1,4 +1,7 @@
 # An independent check of wide mappings
+Area: Independent checks
+
+**In short.** No lost write or foreign byte, and why prefork workers carry out aborted writes late.
 
 A model that wrote none of [them](../decisions/wide-mappings.md) read the code and tried c8f850ca's sandbox, as a development build, on four cores of a machine with a load average
 over 100. So no time here says anything of speed. It found no lost write, foreign or stale byte, reset or crash.

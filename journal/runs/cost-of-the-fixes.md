@@ -1,4 +1,7 @@
 # What the fixes since e60a440 cost
+Area: Measurements
+
+**In short.** A service takes 8% more CPU.
 
 `bench machine --test steady --heap 200M --duration 20s`, on 32 idle cores of an AMD EPYC. Each commit ran three times, in turn. These are medians and ranges.
 

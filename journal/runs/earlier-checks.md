@@ -1,4 +1,7 @@
 # Checks of earlier builds
+Area: Independent checks
+
+**In short.** Each promise's verdict from outside, and every run up to a5222ff.
 
 Every run of [the check from outside](../../docs/internals/promise-checks.md) from 803c1e8 to a5222ff, and the other independent checks by models in that time. Later ones begin with [the third design](checks-of-the-third-design.md).
 

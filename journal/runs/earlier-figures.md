@@ -1,4 +1,7 @@
 # Figures of earlier builds
+Area: Measurements
+
+**In short.** The benchmarks up to the first release.
 
 All are from before the bugs of 803c1e8 were mended, and [those fixes had a cost](cost-of-the-fixes.md). The method is that of [today's figures](../../docs/reference/performance.md), but for runs of 20 s.
 

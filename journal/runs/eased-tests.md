@@ -1,4 +1,7 @@
 # Did the eased tests hide faults?
+Area: Independent checks
+
+**In short.** An independent verdict on each test that was made to check less.
 
 An independent check of the [changed tests](changed-tests.md), by a model. Its verdicts are model-labelled, of f85fa98d, and from reading only: no test was run. "Diff" means that the test's body was compared with its body at 7ba0775 (or at its first appearance). "Journal" means that the verdict rests on the journal's account alone.
 

@@ -1,4 +1,5 @@
 # Trying it as a newcomer
+Area: Independent checks
 
 - **Problem.** Nobody had followed the README and the operator's guide on fresh machines.
 - **Choice.** Do so, word for word.

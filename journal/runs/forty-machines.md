@@ -1,4 +1,5 @@
 # Forty machines, and a rack lost
+Area: Many machines
 
 - **Problem.** The second design had never run as a fleet on separate machines. A first trial failed over with no fault, and left primaries piled up after a loss.
 - **Choice.** Don't take a queue of a machine's own making for a slow link. Even out primaries at once, but not onto a node that has just lost some.

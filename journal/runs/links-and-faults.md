@@ -1,4 +1,7 @@
 # Each kind of link with each kind of fault
+Area: Independent checks
+
+**In short.** One-way cuts, lost large packets and heavy loss.
 
 Heartbeats had [hidden two faults](../bugs/lossy-way-to-the-primary.md) of the way to the gateways, so every link was tried with each of them once they were mended. None cost more than 1.2 s.
 

@@ -1,4 +1,5 @@
 # Long runs of the campaign, the simulator and the soak
+Area: Tests and upkeep
 
 - **Problem.** None had run whole since the redesigns of failover, delivery and groups of five, and 800,000 seeds would take 15 hours of one core.
 - **Choice.** Run them all early, with fresh seeds, and again on the release. Make the simulator cheaper without checking less.

@@ -1,4 +1,5 @@
 # The package, under systemd
+Area: Tests and upkeep
 
 - **Problem.** The jail had never run under systemd or cgroups of version 2, and the guide had not been followed since it got tokens and a service's life.
 - **Choice.** Install the package on two sets of four machines, and run the guide's commands as they are written.

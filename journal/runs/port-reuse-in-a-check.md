@@ -1,4 +1,7 @@
 # Packets "far outside their stream" were an earlier connection's
+Area: Independent checks
+
+**In short.** They were late repeats of an earlier connection on the same port.
 
 **The problem.** At a5222ff, one run of the check from outside found three packets to one port that lay far outside their stream, beside a starved gateway. Every answer was right.
 Four repeats showed nothing. If the packets were the new connection's, a stream had changed.

@@ -1,4 +1,5 @@
 # 300 nodes and 2,400 services
+Area: Many machines
 
 - **Problem.** The first run of 300 nodes and 2,400 real services collapsed.
 - **Choice.** Cut what an idle replica costs in memory, disk and wake-ups.

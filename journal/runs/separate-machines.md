@@ -1,4 +1,5 @@
 # On separate virtual machines
+Area: Many machines
 
 - **Problem.** One machine hides real networks, clocks and power cuts.
 - **Choice.** Run the faults on three servers and a client, under the reference load.

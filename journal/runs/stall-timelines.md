@@ -1,4 +1,7 @@
 # Where a failover's time goes on a full machine
+Area: Measurements
+
+**In short.** Give the busiest connection more turns, and keep pulses on.
 
 - **Problem.** At peak a kill cost 311 to 353 ms, against a target of 250, and a drain up to 241, against 100.
 - **Found.** Three things were wrong, and the rest is waiting for cores. The busiest connection got too few turns. And for two reasons a crash often took 200 ms to notice, and not 50.

@@ -1,4 +1,5 @@
 # What is left of a failover's stall
+Area: Measurements
 
 - **Problem.** A crash of one service was reported to cost 206 to 274 ms, against a target of 120, and a handover 50, against 30.
 - **Found.** The first figures were from a build that had no [pulses](../decisions/pulses.md) yet. With them it costs about 100 ms, of which half is detection and a third the backlog.

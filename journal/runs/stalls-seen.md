@@ -1,4 +1,7 @@
 # The stalls of over 3 s that the first release was known to have
+Area: Measurements
+
+**In short.** They were listed as limits of the promise, and are bugs.
 
 None gave a wrong answer. [That release's last check](../bugs/failures-second-design.md#the-third-check) met one in 12 of 338 rounds with small services, and in 43 of 96 with 200 MB
 at the bursty 4,000 requests a second. They were listed beside the promise, as if they were its limits. They are bugs, and what is left of them is among the [known issues](../../docs/reference/known-issues.md).
@@ -10,7 +13,7 @@ at the bursty 4,000 requests a second. They were listed beside the promise, as i
 - Redis saving 200 MB under the reference load, after a failover: 3.1 to 4.5 s, four times, for no known cause.
 - The reference load, with one copy out and another's disk 400 ms slow: [up to 4.2 s, and more on a crowded machine](../bugs/slow-disk-window.md). Once 4.4 s, with jitter of 30 ms on one machine.
 - A forking server during a flood of 400 to 1,000 connections: 3.2 to 31 s for the last of them, and [now about 3 s](../bugs/forking-flood.md) on idle cores.
-- A heap of 2 GB that must be [loaded from disk](restart-and-copy-stalls.md): 6.1 to 7.7 s for three replicas that share a disk. One alone takes about 3 s, and more with a long log.
+- A heap of 2 GB that must be [loaded from disk](../bugs/restart-and-copy-stalls.md): 6.1 to 7.7 s for three replicas that share a disk. One alone takes about 3 s, and more with a long log.
 - One service [among 2,400 on one machine](scale.md#the-figures), for no known cause: 6.8 s while a rack was paused, and 4.5 s around drains, in two runs of three.
 - Over a thousand processes that wake at once. Others go on, but the last of them waits: 1,000 children of a forking server [took up to 2.9 s to end](../decisions/crowds.md).
   It is far slower with more than there are host processes: 1,023, or about 900 where locked memory is limited. 450 on 150 took 9 s.

@@ -1,4 +1,5 @@
 # Tomcat, and two servers that nothing was tuned for
+Area: Measurements
 
 - **Problem.** Protected servers should reach half of their native rate on one core, and none under a quarter. Tomcat [had 16%](../decisions/rounds.md#a-crowd-that-waits-for-each-answer).
 - **Choice.** Profile it, and add memcached and PostgreSQL to `bench stock`. Nothing in the product was changed for them.

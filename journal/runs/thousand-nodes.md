@@ -1,4 +1,5 @@
 # A thousand mock nodes
+Area: Many machines
 
 - **Problem.** The control plane's figures for a large fleet came from pure functions of made-up fleets. With the real daemons, a restart of etcd kept 1,000 nodes out for 52 s, and a lost rack's placements took 35 s to write.
 - **Choice.** Have etcd's front share listings, compress the nodes' reports, and do the work that grows with the fleet less often in a large one.

@@ -1,4 +1,7 @@
 # A thousand real nodes
+Area: Many machines
+
+**In short.** With 10,000 small services, through a lost rack and a drain.
 
 - **The question.** [Mock nodes](thousand-nodes.md) host nothing, send no heartbeat and copy in no time. Do 1,000 real nodes with 10,000 services start, lose 125 at once and drain 60, with no wrong answer, no reset and no wait over 3 s?
 - **The smallest cluster for that.** On one machine, 20 nodes with 200 services of 1 MB took 7.2 GB at rest and 10.1 under load, with 6,600 threads. At rest they used a third of a core.

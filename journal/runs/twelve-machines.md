@@ -1,4 +1,7 @@
 # Twelve machines, against release 0.3
+Area: Many machines
+
+**In short.** Moves and rounds on uneven hosts.
 
 - **The question.** Moves now follow what clients wait for, and rounds are set by it too. Both were built on one machine, where no packet is delayed and all nodes share one host's moods.
   Do they hold on uneven hosts with real delays? Release 0.3 deposed ten of forty primaries there in 45 calm seconds.

@@ -1,4 +1,5 @@
 # The cluster tests on two cores
+Area: Tests and upkeep
 
 - **Problem.** On two cores, four tests missed the 3 s stall.
 - **Choice.** Stop a busy thread from starving another of a lock, and shrink the tests' load with the cores.

@@ -1,4 +1,5 @@
 # Fixes that were begun, and leads
+Area: Tests and upkeep
 
 None of these is in the product: each still lacks its proof. The leads come from independent checks by models, and were seen once or only read.
 

@@ -1,4 +1,5 @@
 # What the redesigns had left unused
+Area: Tests and upkeep
 
 - **Problem.** `scripts/count` gave 129,686 lines and 490 constants of time at e60a440, against 96,670 and 371 at 7ba0775. The guess was that much of the growth was left over from replaced designs.
 - **Choice.** Have the compiler list every use of every public item, and delete what has none.

@@ -1,4 +1,5 @@
 # Where the time goes
+Area: Measurements
 
 **Problem.** The primary, the queue of input and the sandbox's memory were rebuilt between 2f1c1fe and d4bf28e. Did that cost speed, how far is the main job from the hardware's limit, and what stands in the way?
 

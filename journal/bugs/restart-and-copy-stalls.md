@@ -1,4 +1,5 @@
 # Stalls in copies and restarts
+Area: Replication
 
 - **Problem.** A failover beside a slow disk stalled for up to 6.5 s, one beside a far backup that was copying for 6.9 s, and a power cut with 2 GB for 7.5 s. A copy that lost its source began again.
 - **Choice.** Let the window open for a disk that commits in lumps, send a far backup its increment over the link that it has, resume copies, and load past the page cache.
@@ -83,7 +84,7 @@ The earlier campaign's 3 to 9 s with small heaps, and its relaying gateway (seed
 
 ## Where the seconds go in the two tests nearest their limit
 
-Four cores for each run, with the clusters' folders on a disk that builds and other clusters kept busy. The times are from the nodes' logs, a capture at the clients (five runs), and a trace of cuts (three). This was before [a late vote](../bugs/late-vote.md) and [the far copy](../bugs/far-backup-that-copies.md) were made quicker.
+Four cores for each run, with the clusters' folders on a disk that builds and other clusters kept busy. The times are from the nodes' logs, a capture at the clients (five runs), and a trace of cuts (three). This was before [a late vote](late-vote.md) and [the far copy](far-backup-that-copies.md) were made quicker.
 
 **`lagging::*_beside_a_slow_disk_*::full_size`** waited 2.0 to 2.1 s in five runs, and **failed three, with 3.0, 3.3 and 3.8 s.**
 
@@ -110,4 +111,4 @@ In the first of those a vote waited 0.8 s and output was not held, so a late vot
 The window is not the main limit: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
 
 `lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size` waited 3.2 s once, in a whole run of the tests at 2518b60. The new primary began after 1.2 s, and was then held back by its only backup's disk.
-Six runs straight afterwards took 1.8 to 2.2 s. Its likely causes [have since been mended](../bugs/first-backlog.md).
+Six runs straight afterwards took 1.8 to 2.2 s. Its likely causes [have since been mended](first-backlog.md).

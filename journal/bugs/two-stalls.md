@@ -1,10 +1,11 @@
 # Two stalls over 3 s
+Area: Replication
 
 - **Problem.** A primary that was killed beside a backup that was 200 ms late and copying cost 5.7 s, and a power cut of every server cost 3.9 s after their return.
 - **Choice.** Keep the log for a late backup, so that it need not copy; never copy from a late one; and let old leases run out while the image loads.
 - **Result.** The first two have scripted tests. Measured again, both stalls remain in their worst forms: 6.3 to 6.9 s for a copy that has only just begun, and 5.6 to 7.5 s for a heap of 2 GB. The first [was mended later](restart-and-copy-stalls.md).
 
-**The late backup** ([the run](separate-machines.md)) fell out of the log three times. A backup that had not answered for a second was owed only 16 MiB, which is what a dead one gets, so that a lost rack doesn't
+**The late backup** ([the run](../runs/separate-machines.md)) fell out of the log three times. A backup that had not answered for a second was owed only 16 MiB, which is what a dead one gets, so that a lost rack doesn't
 cost 256 MiB for each service. Now one whose machine is alive gets the larger log for 3 s of silence. A backup that takes over 100 ms to store an entry is no longer a source of copies, since
 every commit may depend on its link.
 
