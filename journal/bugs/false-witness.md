@@ -3,7 +3,7 @@ Area: Security
 
 - **Showed.** One datagram with a later term, from the key of a listed gateway, made a healthy service release nothing more. That was written to its disks, so only
   `recover --accept-loss` ended it, which resets every connection. Any gateway's key can have itself listed.
-- **Cause.** Gateways [became witnesses](../../docs/internals/replication.md#gateways-as-witnesses) against old disks, and were believed without proof.
+- **Cause.** Gateways [became witnesses](../../docs/internals/restarts.md#gateways-as-witnesses) against old disks, and were believed without proof.
 - **Fix.** A group gets a secret when it is created or imported, and keeps it in every membership. A primary seals the position in each message with it
   (`replica/src/secret.rs`). A gateway keeps the seal with its record, and for a contradiction both statements. A record that is news and lacks that proof counts as silence.
   A later term alone only makes the primary ask for the record.

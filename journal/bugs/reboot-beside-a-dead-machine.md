@@ -3,7 +3,7 @@ Area: Replication
 
 - **Showed.** Two sound copies held until `recover --trust-disks`.
 - **Cause.** Nothing but a marker could show that a disk is not old.
-- **Fix.** A majority goes on when every gateway vouches that nothing later got out. [Several rules](../../docs/internals/replication.md#gateways-as-witnesses) make that a proof.
+- **Fix.** A majority goes on when every gateway vouches that nothing later got out. [Several rules](../../docs/internals/restarts.md#gateways-as-witnesses) make that a proof.
 - **Test.** `restarts::beside_a_dead_machine_the_gateways_vouch_for_another_that_reboots`, `scripts::what_only_an_operator_has_seen_*`, `scripts::a_new_gateway_lets_nothing_out_*`,
   and the model `rally`, which breaks when any one of its rules is left out.
 - **Cost.** In `disk` mode an epoch with a log line or a command's result goes to both backups at once, and commits with the slower one, or after two more round trips by way of a gateway.

@@ -7,7 +7,7 @@ Area: Failover
 With nine nodes in three racks, a rack's loss and then one reboot left 2 to 4 of 8 to 12 services holding until `recover --trust-disks`. So did a rack that came back after another machine had died.
 Above 64 gateways nobody vouched at all, and each busy primary announced itself to every gateway.
 
-**What was built.** A group enrols the gateways that it uses, and eight spares. While a voter is away its primary calls the roll, and drops a silent gateway through the log. [The rules](../../docs/internals/replication.md#gateways-as-witnesses) were modelled first.
+**What was built.** A group enrols the gateways that it uses, and eight spares. While a voter is away its primary calls the roll, and drops a silent gateway through the log. [The rules](../../docs/internals/restarts.md#gateways-as-witnesses) were modelled first.
 
 ## Options
 

@@ -23,6 +23,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Trying it as a newcomer](first-use.md)
 - [Each kind of link with each kind of fault](links-and-faults.md)
 - [Packets "far outside their stream" were an earlier connection's](port-reuse-in-a-check.md)
+- [The promises, checked from outside](promise-checks.md)
 
 ## Many machines
 

@@ -5,7 +5,7 @@ Area: Independent checks
 
 A model that wrote none of this code read the changes since 1fe0b506 that bear on safety, and attacked them on real daemons. **It found no lost update, wrong answer or reset.** It found one outage and one stall.
 
-**Method.** Clients record each request, answer and packet, and [a judge that knows only TCP and the servers' protocol](../../docs/internals/promise-checks.md) reads the record.
+**Method.** Clients record each request, answer and packet, and [a judge that knows only TCP and the servers' protocol](promise-checks.md) reads the record.
 The *twin* is a server that writes, moves, frees, protects and forks private, shared and file memory at its clients' word. They do the same on Linux, and compare a hash after each step.
 Unless a row says otherwise, a run had four cores of its own, 60 to 90% busy. The scripts are not part of the project.
 

@@ -3,7 +3,7 @@ Area: Independent checks
 
 **In short.** Each promise's verdict from outside, and every run up to a5222ff.
 
-Every run of [the check from outside](../../docs/internals/promise-checks.md) from 803c1e8 to a5222ff, and the other independent checks by models in that time. Later ones begin with [the third design](checks-of-the-third-design.md).
+Every run of [the check from outside](promise-checks.md) from 803c1e8 to a5222ff, and the other independent checks by models in that time. Later ones begin with [the third design](checks-of-the-third-design.md).
 
 **How to read a result.** A promise is *broken* even where a document admits the exception. Only time with no majority or no gateway excuses a wait.
 *Held* means that no run broke it, which is no proof. A † marks a result of a separate trial, and not of these records. [Every run](#the-runs) is listed at the end.

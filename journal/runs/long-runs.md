@@ -67,7 +67,7 @@ Some of asyncio's cases also hung natively, since a shell's background job ignor
 
 ## The last runs
 
-They had 27 minutes, on the release build of 28dbb621. [The campaign's page](../../docs/internals/campaign.md#the-latest-long-runs) and [that on compatibility](../../docs/reference/compatibility.md) have the figures.
+They had 27 minutes, on the release build of 28dbb621. [The table below](#the-runs-at-28dbb621) and [the page on compatibility](../../docs/reference/compatibility.md#other-projects-tests) have the figures.
 We had aimed at 2,000 faults, 300 of them at full size, 100,000 seeds of each kind, and 30 minutes of soak. We got 352, 21, 8,000 or 9,000, and 27. The long models were not run again.
 The campaigns' first seeds were 813000 and 814000.
 
@@ -97,3 +97,17 @@ These failed once each with restores, and are not on the list:
 | `make test` in a fresh clone | e2448792 | 5,372 passed, and none failed. |
 
 The campaign, the soak and the conformance suites were not run again.
+
+## The runs at 28dbb621
+
+They ran side by side on the release build of 28dbb621, on a virtual machine with 32 cores of an AMD EPYC, with nodes' disks in memory. For most of that time its host took away 15 to 38% of the CPU.
+None showed a loss, a wrong answer or a reset, but all except the simulator's **failed by waits of over 3 s**. They are much shorter than the commands' defaults.
+
+| Run | Size | Result |
+|---|---|---|
+| `make campaign`, on 8 cores | 331 faults | 8 of 13 rounds had stalls, of up to 15 s. |
+| `make campaign-full`, on 8 cores | 21 faults | Both rounds had stalls. The Python store with files fell behind its load, by 26 and 115 s. |
+| `scripts/soak 27`, on 4 cores | 27 minutes | It failed by waits of up to 4.4 s. None of 11 million answers was wrong. In the last third the peaks of private memory, shared memory, descriptors and disk changed by +28%, +3%, -4% and -2%. The first is over its limit of 10%, and we have not told a leak from a backlog. |
+| The simulator, from seed 870000000 | 8,000 or 9,000 seeds of each mix, and 9,000 with five replicas | All passed. |
+
+An earlier build passed 233 faults with no stall over 2.1 s. No round of full size has passed on 8 cores, where Redis's saving child and backlogs are [known to stall](../../docs/reference/known-issues.md#stalls).

@@ -6,7 +6,7 @@ Area: Many machines
 - **Result.** No reset and no wrong answer. Some stalls passed 3 s, and the entry has each.
 
 Three servers with 6 cores each (AMD EPYC), each with a node, an etcd member and a control daemon, and a client with
-4 cores and its own gateway, set up as in `docs/operate/operations.md`. The network between them is a software tunnel that uses
+4 cores and its own gateway, set up as in `docs/start/three-machines.md`. The network between them is a software tunnel that uses
 their cores, and their speed varies, so the latencies say little about real machines. `dispatch` and Redis ran side by
 side in `disk` mode, **each** at the reference load, with 8 idle, 4 opening, 2 half-closed and 1 transferring
 connection beside the 64. Unless it says otherwise, the build is e39fad1, the first with adaptive epochs, plus that

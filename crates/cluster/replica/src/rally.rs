@@ -3,7 +3,7 @@
 //! A disk counts only if it is the very one that took the seat, and is not known to have gone back. If all count,
 //! one may be old unnoticed. If they have a record that a copy was away, each witness must be heard as well.
 //! A majority needs more: the witnesses' word that nothing later has got out, or an operator's that no disk is old.
-//! `docs/internals/replication.md` says why that is enough.
+//! `docs/internals/restarts.md` says why that is enough.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -59,7 +59,8 @@ impl Page {
 /// Each relative link beneath `top` whose file or heading is not there, after the page that has it.
 pub fn broken_in(top: &Path) -> Vec<String> {
     let top = top.canonicalize().unwrap();
-    let markdown = files_in(&top).into_iter().filter(|path| path.extension().is_some_and(|ending| ending == "md"));
+    let markdown =
+        files_in(&top).into_iter().filter(|path| path.extension().is_some_and(|ending| ending == "md"));
     let pages = BTreeMap::from_iter(markdown.map(|path| (path.clone(), Page::read(&path))));
     assert!(!pages.is_empty(), "{} has no Markdown", top.display());
     let resolves = |from: &Path, link: &str| {

@@ -21,17 +21,23 @@ fn a_missing_file_or_heading_is_a_broken_link() {
     let bad = "[f](c.md) [g](b.md#top) [h](#the-rm-command) ![i](..)";
     fs::write(top.path().join("a.md"), format!("# Top\n{good} {bad}")).unwrap();
     fs::write(top.path().join("b.md"), "# The `rm` command?\n## The rm command").unwrap();
-    assert_eq!(links::broken_in(top.path()), ["a.md: c.md", "a.md: b.md#top", "a.md: #the-rm-command", "a.md: .."]);
+    assert_eq!(
+        links::broken_in(top.path()),
+        ["a.md: c.md", "a.md: b.md#top", "a.md: #the-rm-command", "a.md: .."]
+    );
 }
 
 #[test]
 fn every_page_that_the_code_names_exists() {
     let mut missing = Vec::new();
-    for file in ["crates", "deploy", "scripts"].iter().flat_map(|name| links::files_in(&Path::new(TOP).join(name))) {
+    for file in
+        ["crates", "deploy", "scripts"].iter().flat_map(|name| links::files_in(&Path::new(TOP).join(name)))
+    {
         let Ok(text) = fs::read_to_string(&file) else { continue };
         for word in text.split(|letter: char| !letter.is_alphanumeric() && !"/.-_".contains(letter)) {
             let word = word.trim_end_matches('.');
-            let start = word.find("docs/").or(word.find("journal/")).filter(|_| word.ends_with(".md"));
+            let is_page = word.ends_with(".md") && !word.ends_with("/NAME.md");
+            let start = word.find("docs/").or(word.find("journal/")).filter(|_| is_page);
             if start.is_some_and(|start| !Path::new(TOP).join(&word[start..]).exists()) {
                 missing.push(format!("{}: {word}", file.display()));
             }

@@ -1,4 +1,4 @@
-//! What `docs/reference/compatibility.md` says: its table of calls, the tools for finding gaps, and Debian's habits.
+//! What the manual says of compatibility: its table of calls, the tools for finding gaps, and Debian's habits.
 
 use std::fs;
 use std::process::Command;
@@ -30,7 +30,7 @@ fn call_table() -> String {
     let paragraph = |title: &str, names: Vec<&str>| {
         let names: Vec<_> = names.iter().map(|name| format!("`{}`", name.trim_start_matches("r#"))).collect();
         let lines: Vec<_> = names.chunks(8).map(|line| line.join(", ")).collect();
-        format!("### {title} ({})\n\n{}\n", names.len(), lines.join(",\n"))
+        format!("## {title} ({})\n\n{}\n", names.len(), lines.join(",\n"))
     };
     let row = |(name, support)| match support {
         Support::Partial(gaps) => Some(format!("| `{name}` | {gaps} |\n")),
@@ -38,8 +38,9 @@ fn call_table() -> String {
     };
     let rows: Vec<_> = support().filter_map(row).collect();
     format!(
-        "The rest of this page is made from the kernel's call table, by `make compatibility`.\n\n\
-         ### Partial ({})\n\n| Call | How it differs |\n|---|---|\n{}\n{}\n{}\n{}\n{}",
+        "# System calls\n\n`make compatibility` writes this page from the kernel's call table. \
+         [Compatibility](compatibility.md) has the rest of what programs can count on.\n\n\
+         ## Partial ({})\n\n| Call | How it differs |\n|---|---|\n{}\n{}\n{}\n{}\n{}",
         rows.len(),
         rows.concat(),
         paragraph("Refused with `ENOSYS`", with(Support::Refused)),
@@ -50,10 +51,9 @@ fn call_table() -> String {
 }
 
 fn the_document_has_the_current_call_table() {
-    const HEADING: &str = "## System calls\n\n";
-    let path = folder("../docs/reference/compatibility.md");
+    let path = folder("../docs/reference/system-calls.md");
     let document = fs::read_to_string(&path).unwrap();
-    let current = [document.split_once(HEADING).unwrap().0, HEADING, &call_table()].concat();
+    let current = call_table();
     // Rewrites the table; there is nothing to measure. Off because the test would then pass a stale one.
     // `make compatibility` turns it on, after a call has changed. See journal/decisions/defaults.md.
     if std::env::var_os("UNDERSTUDY_UPDATE_DOCS").is_some() {

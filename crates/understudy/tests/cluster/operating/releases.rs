@@ -1,4 +1,4 @@
-//! Clusters that earlier releases have made and run, upgraded by the steps in `docs/operate/operations.md`.
+//! Clusters that earlier releases have made and run, upgraded by the steps in `docs/operate/upgrades.md`.
 
 use std::collections::BTreeMap;
 use std::fs;

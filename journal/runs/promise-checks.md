@@ -1,14 +1,15 @@
 # The promises, checked from outside
+Area: Independent checks
 
 A model that wrote none of the code has listed what the requirements and the documents promise, and checks that from the clients' side.
-[Promises](../reference/promises.md) has the exact limits, the project's own tests, and the promises of newer features.
+[Promises](../../docs/reference/promises.md) has the exact limits, the project's own tests, and the promises of newer features.
 
 ## The method
 
 A `dev` cluster runs Redis, a threaded server and a forking one, most with 200 MB under 4,000 bursty requests a second, or
 with 8 MB under 500. Beside the busy connections are idle, short, half-closed and bulk ones. While machines fail, the clients write down each request, its answer
 and both times, and their packets are captured. That *record* is then judged by code that knows only TCP and the servers' protocol.
-It shares nothing with the [campaign](campaign.md), and is not part of the project.
+It shares nothing with the [campaign](../../docs/internals/campaign.md), and is not part of the project.
 
 The standard set has 27 scenarios, and does not change. No line of the lists below is ever dropped or made weaker, and no run is repeated to make it pass.
 A promise counts as broken even where a document admits the exception. Only time with no majority or no gateway excuses a wait.
@@ -16,13 +17,13 @@ A promise counts as broken even where a document admits the exception. Only time
 ## The latest result
 
 At 28dbb62, all 27 scenarios ran on a real disk, and 20 held. **The run at 2 GB is not whole:** it had the 15 small scenarios and three of the 12 large ones, and 14 held.
-Neither showed a **reset, lost update or wrong answer.** One verdict of forgotten writes was [the judge's mistake](../../journal/runs/checks-before-the-release.md#the-final-runs), as its record shows.
+Neither showed a **reset, lost update or wrong answer.** One verdict of forgotten writes was [the judge's mistake](checks-before-the-release.md#the-final-runs), as its record shows.
 
-**These broke the promise of 3 s,** on eight nearly full cores of an overloaded host. All but the first are among the [known issues](../reference/known-issues.md), and none was traced.
+**These broke the promise of 3 s,** on eight nearly full cores of an overloaded host. All but the first are among the [known issues](../../docs/reference/known-issues.md), and none was traced.
 
 | Scenario | Real disk | At 2 GB |
 |---|---|---|
-| A time with no gateway, by [the clients' own back-off](../reference/fault-model.md#waits-that-nothing-can-end) | 6.9 s | 6.6 s |
+| A time with no gateway, by [the clients' own back-off](../../docs/reference/fault-model.md#waits-that-nothing-can-end) | 6.9 s | 6.6 s |
 | Crashes | 5.4 s, from before the first | Redis 9.5 s. **The forking server had not caught up after 161 s** |
 | Drains | held | 6.6 s |
 | A power cut of two machines | 67 s | not run |
@@ -31,8 +32,8 @@ Neither showed a **reset, lost update or wrong answer.** One verdict of forgotte
 | A thousand clients at once | 5.8 s | not run |
 
 That a promise held is no proof, and the standard set does not try every line below. Some have had only separate trials, on earlier builds, and a few none.
-The journal has every run: of [the latest changes](../../journal/runs/checks-before-the-release.md), [quick failovers, backups and rollouts](../../journal/runs/checks-of-backups-and-rollouts.md), [the faster paths](../../journal/runs/checks-of-the-faster-paths.md),
-[the third design](../../journal/runs/checks-of-the-third-design.md), and [earlier builds](../../journal/runs/earlier-checks.md), with a verdict for each line.
+The journal has every run: of [the latest changes](checks-before-the-release.md), [quick failovers, backups and rollouts](checks-of-backups-and-rollouts.md), [the faster paths](checks-of-the-faster-paths.md),
+[the third design](checks-of-the-third-design.md), and [earlier builds](earlier-checks.md), with a verdict for each line.
 
 ## The requirements
 
