@@ -1,4 +1,4 @@
-.PHONY: deb fixtures simulate build campaign compatibility conformance demo test lint bench soak packages
+.PHONY: deb fixtures simulate build campaign commands compatibility conformance demo test lint bench soak packages
 .PHONY: bench-targets bench-baseline bench-failover bench-crowds bench-endurance bench-fleet bench-programs
 .PHONY: bench-machine bench-alone bench-stock
 
@@ -205,6 +205,9 @@ conformance: packages build
 	scripts/as-root tests/conformance/run posix
 	scripts/as-root tests/conformance/run posix --i386
 	scripts/as-root tests/conformance/run redis
+
+commands:
+	UNDERSTUDY_UPDATE_DOCS=1 cargo test --locked --workspace --test documents -- the_list_of_commands
 
 compatibility:
 	UNDERSTUDY_UPDATE_DOCS=1 cargo test --locked -p understudy --test sandbox -- the_current_call_table

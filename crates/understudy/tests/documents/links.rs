@@ -24,13 +24,13 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
 }
 
 #[derive(Default)]
-pub struct Page {
+struct Page {
     anchors: BTreeSet<String>,
-    pub links: Vec<String>,
+    links: Vec<String>,
 }
 
 impl Page {
-    pub fn read(path: &Path) -> Page {
+    fn read(path: &Path) -> Page {
         let mut page = Page::default();
         let mut heading = String::new();
         for event in Parser::new_ext(&fs::read_to_string(path).unwrap(), Options::ENABLE_TABLES) {
