@@ -12,10 +12,11 @@ use control::status::ServiceStatus;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use model::{RecordState, Surviving, Trust};
+use serde_json::json;
 use tokio::time::{Duration, Instant, sleep};
 use wire::{NodeId, ServiceName};
 
-use crate::operator::{print_table, with_cluster};
+use crate::operator::{print_json, print_table, with_cluster};
 
 const ROLLBACK_WARNING: &str =
     "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
@@ -64,17 +65,20 @@ pub struct Arguments {
     // journal/decisions/upgrades.md.
     #[arg(long, conflicts_with_all = ["accept_loss", "trust_disks"])]
     synced: bool,
+    /// Print an object with the service's copies, or with --all an array of the services that hold
+    #[arg(long, conflicts_with_all = ["accept_loss", "trust_disks", "synced"])]
+    json: bool,
 }
 
 type Copies = Vec<(NodeId, Result<Option<Surviving>>)>;
 
 pub fn main(
     home: &Home,
-    Arguments { name, all: _, accept_loss, trust_disks, synced }: Arguments,
+    Arguments { name, all: _, accept_loss, trust_disks, synced, json }: Arguments,
 ) -> Result<()> {
     let trust = trust_disks.then_some(Trust::NotRolledBack).or(synced.then_some(Trust::Synced));
     with_cluster(home, async |cluster| {
-        let Some(name) = name else { return recover_all(cluster, trust).await };
+        let Some(name) = name else { return recover_all(cluster, trust, json).await };
         let survey = match accept_loss {
             true => cluster.survey_with_record(name).await?,
             false => cluster.survey(Scope::Service(name)).await?,
@@ -87,10 +91,14 @@ pub fn main(
         );
 
         let copies = ask_for_copies(cluster, fleet, service, trust).await;
-        print_copies(&copies)?;
-        let (_, best) = usable(&copies)
+        let best = usable(&copies)
             .max_by_key(|(copy, node)| (*copy, !health.has_disk_error(*node), *node))
-            .with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
+            .map(|(_, node)| node);
+        if json {
+            return print_json(&json!({"name": name, "best": best, "copies": copies_as_json(&copies)}));
+        }
+        print_copies(&copies)?;
+        let best = best.with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
         if let Some(trust) = trust {
             println!("\n{}", warning(trust));
             let state = go_on_from_disks(cluster, fleet, service, &copies, trust).await?;
@@ -135,10 +143,13 @@ fn warning(trust: Trust) -> String {
 }
 
 /// One service that can't go on keeps no other from it.
-async fn recover_all(cluster: &Cluster, trust: Option<Trust>) -> Result<()> {
+async fn recover_all(cluster: &Cluster, trust: Option<Trust>, json: bool) -> Result<()> {
     let survey = cluster.survey(Scope::All).await?;
     let mut holding = ServiceStatus::all(&survey.fleet);
     holding.retain(|it| it.state == State::Holding || it.state == State::Exited && it.backups.is_empty());
+    if json {
+        return print_json(&holding);
+    }
     if holding.is_empty() {
         println!("No service is holding.");
         return Ok(());
@@ -235,6 +246,15 @@ fn print_copies(copies: &Copies) -> Result<()> {
         Err(error) => [node.to_string(), format!("unknown, and perhaps the newest: {error:#}")],
     });
     print_table(["NODE", "HOLDS"], rows)
+}
+
+/// A node with neither `copy` nor `error` has answered that it holds nothing.
+fn copies_as_json(copies: &Copies) -> Vec<serde_json::Value> {
+    let object = |(node, copy): &(NodeId, Result<Option<Surviving>>)| match copy {
+        Ok(copy) => json!({"node": node, "copy": copy, "error": null}),
+        Err(error) => json!({"node": node, "copy": null, "error": format!("{error:#}")}),
+    };
+    copies.iter().map(object).collect()
 }
 
 fn usable(copies: &Copies) -> impl Iterator<Item = (Surviving, NodeId)> {

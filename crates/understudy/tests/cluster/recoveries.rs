@@ -24,6 +24,11 @@ fn a_service_that_has_lost_two_machines_for_good_goes_on_with_new_ones() {
     counter.count_without(&cluster, backup, 5);
     strike(&cluster, Action::Kill, [primary, backup]);
     await_hold(&cluster, "understudy recover");
+    let report = |command| serde_json::from_str::<serde_json::Value>(&cluster.ok(command)).unwrap();
+    assert_eq!(report("recover --all --json")[0]["name"], "kv");
+    let report = report("recover kv --json");
+    let copies = report["copies"].as_array().unwrap().iter().filter(|it| it["copy"]["index"].is_u64());
+    assert_eq!(Vec::from_iter(copies.map(|it| &it["node"])), [&report["best"]], "{report}");
     cluster.ok("recover kv --accept-loss");
     cluster.await_state("kv", State::Protected);
     Counter::resume(&cluster, 10).count(1);
