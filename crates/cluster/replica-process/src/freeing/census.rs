@@ -10,9 +10,9 @@ use std::{io, thread};
 
 use image::{BlobStore, Image};
 use primary::records;
-use state::{ContentHash, RecordSink};
+use state::ContentHash;
 
-use super::{FREED, Freed, LAST_UPDATE, LOOSE, freed, hashes, key, listed_in};
+use super::{LAST_UPDATE, LOOSE, hashes, list_as_freed, listed_in};
 use crate::program::Primary;
 
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
@@ -21,8 +21,6 @@ const PAUSE_PER_WORK: u32 = 50;
 /// A new primary doesn't know what its predecessor has let go of, and has more pressing work at first.
 const AFTER_PROMOTION: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// A replica that is away for longer keeps its copies of those files, until it leaves its node.
-const FREED_ARE_LISTED_FOR: Duration = Duration::from_secs(6 * 3600);
 
 #[derive(Default)]
 pub(crate) struct Census {
@@ -134,18 +132,5 @@ fn find_unused(image: &Image, blobs: &BlobStore) -> io::Result<BTreeSet<ContentH
 fn free(primary: &mut Primary, unused: BTreeSet<ContentHash>) {
     let Some(image) = primary.sandbox_mut().running_mut().map(|it| it.image_mut()) else { return };
     let dropped = image.drop_blobs(unused);
-    if dropped.is_empty() {
-        return;
-    }
-    let (after, time) = (image.index(), sandbox::wall_clock().as_secs());
-    let outdated = Vec::from_iter(freed(image).filter(|it| it.time + FREED_ARE_LISTED_FOR.as_secs() < time));
-    outdated.iter().for_each(|it| image.delete(key(FREED, it.blob)));
-    for blob in dropped {
-        image.delete(key(LOOSE, blob));
-        image.put(
-            key(FREED, blob),
-            &postcard::to_stdvec(&Freed { blob, after, time }).expect("it is plain data"),
-        );
-    }
-    primary.want_epoch();
+    list_as_freed(primary, dropped);
 }

@@ -9,6 +9,7 @@ mod deletions;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use image::listing::unstow;
 use image::{BlobStore, Image};
@@ -18,12 +19,15 @@ use state::{ContentHash, Kind, RecordKey, RecordSink, RecordSource};
 
 pub(crate) use self::census::Census;
 pub(crate) use self::deletions::Deletions;
+use crate::program::Primary;
 
 /// Each value is a hash.
 const LOOSE: Kind = Kind(174);
 const FREED: Kind = Kind(168);
 /// The lists of files on both sides of the last update, one of which an undo goes back to.
 const LAST_UPDATE: RecordKey = RecordKey::first(Kind(169));
+/// A replica that is away for longer keeps its copies of those files, until it leaves its node.
+const FREED_ARE_LISTED_FOR: Duration = Duration::from_secs(6 * 3600);
 
 #[derive(Serialize, Deserialize)]
 struct Freed {
@@ -56,6 +60,32 @@ pub(crate) fn note_update(image: &mut Image, [old, new]: [&ProgramSpec; 2], chan
         image.put(key(LOOSE, blob), &blob.0);
     }
     image.put(LAST_UPDATE, &Vec::from_iter(old.listing.into_iter().chain(new.listing).flat_map(|it| it.0)));
+}
+
+/// The update that was rehearsed may never come, so the files that were sent for it count as freed from the start.
+/// If it does come, it brings them again.
+pub(crate) fn note_rehearsal(primary: &mut Primary, new: &ProgramSpec) {
+    let image = primary.sandbox().image();
+    let sent = new.blobs().filter(|blob| !image.needs_blob(*blob)).collect();
+    list_as_freed(primary, sent);
+}
+
+/// The image must need none of them.
+fn list_as_freed(primary: &mut Primary, blobs: BTreeSet<ContentHash>) {
+    let running = primary.sandbox_mut().running_mut().filter(|_| !blobs.is_empty());
+    let Some(image) = running.map(|it| it.image_mut()) else { return };
+    let (after, time) = (image.index(), sandbox::wall_clock().as_secs());
+    let outdated = Vec::from_iter(freed(image).filter(|it| it.time + FREED_ARE_LISTED_FOR.as_secs() < time));
+    outdated.iter().for_each(|it| image.delete(key(FREED, it.blob)));
+    for blob in blobs {
+        debug_assert!(!image.needs_blob(blob));
+        image.delete(key(LOOSE, blob));
+        image.put(
+            key(FREED, blob),
+            &postcard::to_stdvec(&Freed { blob, after, time }).expect("it is plain data"),
+        );
+    }
+    primary.want_epoch();
 }
 
 fn hashes(image: &Image, kind: Kind) -> impl Iterator<Item = ContentHash> {

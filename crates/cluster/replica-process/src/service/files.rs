@@ -68,7 +68,7 @@ impl Service {
     }
 
     fn start_look(
-        &self,
+        &mut self,
         FilesRequest { id, purpose, extent, asked_after }: FilesRequest,
         replica: &Replica,
         daemon: &Arc<Channel>,
@@ -99,6 +99,9 @@ impl Service {
             Purpose::Rehearsal(spec) => {
                 let new =
                     self.complete_setup(&spec).with_context(|| format!("{} lacks a file", self.node))?;
+                if let Some(primary) = self.primary_mut() {
+                    crate::freeing::note_rehearsal(primary, &new.program);
+                }
                 Box::new(move || {
                     let rehearse =
                         |old: &Setup, image| Ok(sandbox::rehearse(old, &new, spec.file_rules(), &image)?);

@@ -56,7 +56,9 @@ fn files_that_nothing_uses_leave_the_nodes_and_the_others_outlast_that_and_a_pow
     write("later", "later");
     cluster.ok("cp --overwrite later app:/d/replaced");
     ["second", "third"].into_iter().for_each(set);
-    for name in ["deleted", "emptied", "replaced", "first"] {
+    write("tried", "tried");
+    cluster.refused("update app --allow-restart --copy tried:/d/appended", "/d/appended");
+    for name in ["deleted", "emptied", "replaced", "first", "tried"] {
         // Backups drop their logs only as later epochs come, which in an idle service takes minutes.
         await_value(|| cluster.ok("exec app -- true") + &on_disks(&cluster, name), String::is_empty);
     }
