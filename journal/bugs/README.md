@@ -316,6 +316,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Commands followed any node's claim to a service](impostor-node.md)
 - [An image's layer could unpack without bound](layer-without-bound.md)
 - [Secrets reached the audit log, a temporary folder and cores](leaked-secrets.md)
+- [Commands left secrets and files behind](leftovers-of-commands.md)
 - [A revoked admin removed a service](lost-revocation.md)
 - [A replica could hang its daemon, and grow its marker](marker-lock-left-behind.md)
 - [Any user could stop backups, and seven smaller gaps in the guards](open-lock.md)

@@ -42,11 +42,10 @@ A Debian 12 root of 260 MB, with PostgreSQL, nginx, cron and rsyslog, moved in a
 
 ## Open
 
-- **A command that is ended by a signal leaves its temporary folder.** After `secret set`, or a command with `--secret`, that has the secret in the clear. Only its user can enter it.
-  `exec` and `run --publish` have their own uses for Ctrl-C, so one handler for all commands was not a small change.
-- **The files of an update that its rehearsal refuses, or of `apply --dry-run`, stay on the nodes.** They never enter the image, so no census sees them.
+Two leaks that it found are [mended](../bugs/leftovers-of-commands.md).
+
 - A restart for health gives a stop script 2.5 s, whatever `--grace` other commands name, and only the log tells of its failure. The manual now says so.
 - `--secret` takes a path in `/proc`, where no file appears, and one in `/dev`, where it replaces the device.
-- A tar with a volume label, and a gzip file that is padded with zeros, are refused without their cause. `recover` has no `--json`.
+- A tar with a volume label, and a gzip file that is padded with zeros, are refused without their cause.
 
 **Not tried:** the default grace, a failing disk during a deletion, five replicas, and release 0.3 beside any of this.

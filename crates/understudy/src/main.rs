@@ -55,6 +55,7 @@ mod rollout;
 mod route;
 mod run;
 mod sandbox;
+mod scratch;
 mod secrets;
 mod selector;
 mod spec;

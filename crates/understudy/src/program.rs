@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
 use model::{MacAddress, Setting, Stdin};
 use sandbox::Signal;
 use sandbox::base::{self, CopySpec, OciImage, Originals, Owners};
-use tempfile::TempDir;
 use wire::ProgramSpec;
 
 use crate::images::Images;
+use crate::scratch::ScratchFolder;
 use crate::variables::{parse_variable, read_variables, require_no_variable};
 
 pub const DEFAULT_MEMORY: u64 = 4 << 30;
@@ -278,9 +278,8 @@ pub fn user_option(program: &ProgramSpec) -> Option<String> {
 }
 
 /// A private blob store that lasts as long as the folder beside it.
-pub fn scratch_blobs() -> Result<(BlobStore, TempDir)> {
-    let folder = files::temporary_folder()
-        .context("can't make a temporary folder: set TMPDIR to one that has room")?;
+pub fn scratch_blobs() -> Result<(BlobStore, ScratchFolder)> {
+    let folder = ScratchFolder::new()?;
     Ok((BlobStore::open(folder.path())?, folder))
 }
 

@@ -54,7 +54,7 @@ fn unpack(name: &Path, blobs: &BlobStore) -> Result<OciImage> {
         || text.starts_with(['/', '.'])
         || [".tar", ".tar.gz", ".tgz", ".tar.xz", ".tar.zst"].iter().any(|suffix| text.ends_with(suffix));
     if let (false, Ok(reference)) = (is_a_path, text.parse()) {
-        let layout = files::temporary_folder()?;
+        let layout = crate::scratch::ScratchFolder::new()?;
         let advice = || format!("there is no file {text}, and {reference} can't be pulled");
         registry::pull(&reference, layout.path()).with_context(advice)?;
         return OciImage::read(layout.path(), None, blobs).with_context(refusal);

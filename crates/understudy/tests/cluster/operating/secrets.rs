@@ -218,3 +218,21 @@ fn a_secret_is_sealed_and_no_restored_or_wiped_etcd_takes_it_back_from_its_servi
     set(3);
     assert_has(3);
 }
+
+#[test]
+fn a_command_that_is_killed_leaves_no_secret_in_its_temporary_folder() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    write(&cluster, "key", SECRET);
+    cluster.ok("secret set key key");
+    let temporary = cluster.scratch("temporary");
+    fs::create_dir(&temporary).unwrap();
+    // Its upload then waits.
+    cluster.ok("dev fault pause n1 n2 n3");
+    let mut run = cluster.command("run app --secret key:/key -- sleep infinity");
+    let mut run = run.env("TMPDIR", &temporary).spawn().unwrap();
+    let search = || Command::new("grep").args(["-rlF", SECRET]).arg(&temporary).output().unwrap().stdout;
+    await_value(search, |found| !found.is_empty());
+    run.kill().unwrap();
+    run.wait().unwrap();
+    await_value(|| fs::read_dir(&temporary).unwrap().count(), |left| *left == 0);
+}
