@@ -12,3 +12,9 @@ Area: Testing
 - **Later.** A gateway that records nothing was caught by a stale promotion in about one seed of thousands, so a change of timing lost it. A script now plays that order of events.
   The right to hold after one lost disk no longer counts a restarted gateway that has let something out since.
   One seed in 200,000 found a deadline in the past, which cost only a turn: a step of applying that met only memberships had no action to show. A step now counts epochs (`restart_tests::a_long_run_of_memberships_*`).
+
+## A handshake that outlives the load
+
+Three of 17,000 fresh seeds failed with "an idle service is not silent": 9100671 of `recoveries`, 9100610 of `old-and-empty` and 9101921 of `usual`.
+In the two that were traced, a client had given up a handshake, and a failover came before its reset was believed. A new primary believes that reset only [once the port is used again](foreign-reset.md), so TCP repeats the SYN-ACK for 120 s. Such a service is not yet idle, and the check was wrong.
+It now waits while a socket is half open, fails if one is after 150 s, and then demands the same silence as before.

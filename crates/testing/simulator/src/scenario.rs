@@ -18,6 +18,8 @@ use crate::ruin::Ruin;
 use crate::world::World;
 use crate::{Failure, Mix, Options, Summary};
 
+/// TCP's limit of 120 s, and its longest wait between two tries.
+const HANDSHAKES_END_WITHIN: Duration = Duration::from_secs(150);
 pub const STALL_LIMIT: Duration = Duration::from_secs(3);
 const PROTECTION_LIMIT: Duration = Duration::from_secs(15);
 pub const LOOK: Duration = Duration::from_millis(100);
@@ -303,9 +305,31 @@ impl World {
             })
     }
 
+    /// A new primary believes no reset of a handshake that it has inherited, so TCP repeats its SYN-ACK until it gives up.
+    fn await_end_of_handshakes(&mut self) -> Result<(), Failure> {
+        let has_handshake = |world: &Self| {
+            let primaries = world.machines.iter().filter_map(|it| it.process.as_ref()?.primary.as_ref());
+            let mut sockets =
+                primaries.filter_map(|it| it.sandbox().program.as_ref()).flat_map(|it| it.stack.sockets());
+            sockets.any(|(_, socket)| socket.state == tcp::State::SynReceived)
+        };
+        let deadline = self.now + HANDSHAKES_END_WITHIN;
+        while has_handshake(self) {
+            if self.now > deadline {
+                return Err(self.failure("a handshake stays half open for good"));
+            }
+            self.run_for(Duration::from_secs(1))?;
+            if !has_handshake(self) {
+                self.run_for(Duration::from_secs(4))?;
+            }
+        }
+        Ok(())
+    }
+
     fn fall_silent(&mut self) -> Result<(), Failure> {
         self.is_loaded = false;
         self.run_for(Duration::from_secs(4))?;
+        self.await_end_of_handshakes()?;
         let messages = self.network.messages;
         self.run_for(Duration::from_secs(2))?;
         let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
