@@ -226,6 +226,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A primary whose disk was really full could not be drained, replaced or stopped](really-full-disk.md)
 - [After a power cut, a service with many base files waited for each in turn](reboot-with-many-base-files.md)
 - [Under `sandbox --restore-every 20ms`, Python hardly got anywhere](restores-copy-base-files.md)
+- [A run of damage in a log's last write lost what release 0.3 had kept](run-of-damage.md)
 - [`run` chose a node whose disk was full](run-on-a-full-disk.md)
 - [Salvage gave up beside a sound checkpoint](salvage-gives-up.md)
 - [A copy with a damaged page of a file could keep `recover` from working](salvage-with-a-damaged-page.md)

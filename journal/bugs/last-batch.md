@@ -10,4 +10,4 @@ Area: Disks and files
 - **Cost.** Small batches write twice the bytes, and large ones take a second flush. Neither was measured. An earlier release takes the double for damage, so there is no way back to it.
   A disk that loses both copies, or the whole end of a file, looks like an old disk, which only the other machines can notice.
 - **Tried in vain.** On paper only: marking a batch as whole some time after its flush leaves the last moments before a power cut open, and under load those always have a batch.
-- **Later.** A small batch has [one block of parity](../decisions/disk-bytes.md) in the place of its double, and then [two](last-open-losses.md#two-damaged-blocks).
+- **Later.** A small batch has [one block of parity](../decisions/disk-bytes.md) in the place of its double, and then [two](last-open-losses.md#two-damaged-blocks). Those lost to a run of damage, so [the double is back](run-of-damage.md).

@@ -63,4 +63,4 @@ Redis confirmed a write whose batch had five blocks, and power was cut at once. 
 | 0.3, with the gateways cut too | The write was kept |
 | Written by 0.3, damaged, and opened by 0.4 | The write was kept |
 
-The [fault model](../../docs/reference/fault-model.md#what-cant-be-told-from-health) has this case, but a double would end most of it. So [the parity](../decisions/disk-bytes.md) trades runs of damage, which the double mended, for fewer bytes and for scattered pairs, which it didn't. It is now a known issue, and is not mended.
+The [fault model](../../docs/reference/fault-model.md#what-cant-be-told-from-health) has this case, but a double would end most of it. So [the parity](../decisions/disk-bytes.md) trades runs of damage, which the double mended, for fewer bytes and for scattered pairs, which it didn't. It has since [been mended](../bugs/run-of-damage.md).

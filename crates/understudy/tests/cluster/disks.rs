@@ -1,7 +1,8 @@
 //! One replica's disk is damaged, full, failing or slow: the service goes on, and the replica is repaired.
 
 use std::fs::{self, OpenOptions};
-use std::io;
+use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -13,6 +14,7 @@ use lab::dev::{Action, DiskFault, Machine, Target};
 use lab::load::{Load, Plan};
 use rand::Rng;
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
+use rustix::process::{Signal, kill_process};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use wire::NodeId;
 
@@ -20,6 +22,7 @@ use crate::files::Log;
 use crate::harness::{
     PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine, seeded_random,
 };
+use crate::old_disks::have_gateways_forget;
 use crate::power::{busy_load, three_nodes};
 
 #[derive(Clone, Copy, Debug)]
@@ -154,9 +157,8 @@ pub fn flip_bits(path: &Path, random: &mut impl Rng) {
     }
 }
 
-/// A batch starts a block, with a header that ends in its own checksum. A double would mend it, and so would
-/// the two blocks of parity that lie just before or after it.
-pub fn damage_last_batch_but_one(store: &Path) {
+/// The number, segment and place of each copy of a batch. It starts a block, with a header that ends in its own checksum.
+fn batches_in(store: &Path) -> Vec<(u64, PathBuf, Range<u64>)> {
     let field = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
     let (salt, mut batches) = (field(&fs::read(store.join("format")).unwrap(), 2), Vec::new());
     for segment in files(store, "segment-") {
@@ -167,6 +169,12 @@ pub fn damage_last_batch_but_one(store: &Path) {
             }
         }
     }
+    batches
+}
+
+/// Its other copy would mend it, and so would the block of parity that lies just before or after it.
+pub fn damage_last_batch_but_one(store: &Path) {
+    let batches = batches_in(store);
     let victim = batches.iter().map(|(number, ..)| *number).max().unwrap() - 1;
     for (_, segment, place) in batches.iter().filter(|(number, ..)| *number == victim) {
         let file = OpenOptions::new().write(true).open(segment).unwrap();
@@ -175,8 +183,8 @@ pub fn damage_last_batch_but_one(store: &Path) {
                 batches.iter().filter(|(number, ..)| (1..=2).contains(&number.abs_diff(victim)));
             neighbours.any(|(_, other, place)| other == segment && place.contains(block))
         };
-        let before = place.start.saturating_sub(2 * 4096)..place.start;
-        let after = place.end..file.metadata().unwrap().len().min(place.end + 2 * 4096);
+        let before = place.start.saturating_sub(4096)..place.start;
+        let after = place.end..file.metadata().unwrap().len().min(place.end + 4096);
         // Of the batch itself only the header, since the body may be empty.
         for block in before.chain(after).step_by(4096).filter(|it| !is_a_neighbours(it)).chain([place.start])
         {
@@ -237,6 +245,54 @@ fn one_disk_may_be_damaged_in_a_power_cut_of_all() {
         scene.damage(scene.await_protected()[turn % 3], damage, Target::Nodes);
     }
     assert_unharmed(scene.load);
+}
+
+/// Overwrites the first three blocks of the last write, and says so, if one copy has that many.
+fn damage_a_run_of_the_last_write(store: &Path) -> bool {
+    let last = batches_in(store).into_iter().max_by_key(|(number, _, place)| (*number, !place.start));
+    let Some((_, segment, place)) = last.filter(|(.., place)| place.end - place.start >= 3 * 4096) else {
+        return false;
+    };
+    OpenOptions::new()
+        .write(true)
+        .open(segment)
+        .unwrap()
+        .write_all_at(&[0x5a; 3 * 4096], place.start)
+        .unwrap();
+    true
+}
+
+/// Nothing else remembers that write, and nothing on the disks says that it was ever whole.
+#[test]
+fn a_run_of_damage_in_each_disks_last_write_loses_nothing_though_the_gateways_lose_power_too() {
+    // It makes a large epoch. If that is lost, the request may run again, but not at the same time.
+    const STAMP: &str = "EVAL \"local t = {} for i = 1, 20000 do t[i] = string.char(math.random(0, 255)) end \
+        redis.call('APPEND', 'noise', table.concat(t)) \
+        return redis.call('INCRBY', 'stamp', redis.call('TIME')[2])\" 0\r\n";
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "--durability disk");
+    let ask = |request: &str| {
+        let (mut connection, mut answer) = (BufReader::new(cluster.connect("kv", 6379)), String::new());
+        connection.get_mut().write_all(request.as_bytes()).unwrap();
+        connection.read_line(&mut answer).unwrap();
+        (answer, connection)
+    };
+    let round = || {
+        let nodes = cluster.await_state("kv", State::Protected).members;
+        let replicas = Vec::from_iter(nodes.iter().map(|node| cluster.supervisor("kv", *node)));
+        let (stamp, _still_open) = ask(STAMP);
+        replicas.into_iter().for_each(|it| kill_process(it, Signal::STOP).unwrap());
+        cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+        have_gateways_forget(&cluster);
+        let store =
+            |node| files(&cluster.lab.disk(machine(node)).join("replicas"), "").remove(0).join("store");
+        let damaged = nodes.into_iter().filter(|node| damage_a_run_of_the_last_write(&store(*node))).count();
+        cluster.lab.fault(Action::Restart, &[Target::Nodes, Target::Gateways]).unwrap();
+        assert_eq!(ask("INCRBY stamp 0\r\n").0, stamp);
+        damaged
+    };
+    // A small write may slip in before the power fails.
+    await_value(round, |damaged| *damaged >= 2);
 }
 
 #[test]

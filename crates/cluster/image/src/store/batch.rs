@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::disk::BLOCK;
-use super::{Entry, Mark, parity};
+use super::{Entry, Mark, mending};
 use crate::{Error, checksum, envelope};
 
 /// Copying an entry of this size takes longer than the two more writes for its ends do.
@@ -77,8 +77,8 @@ impl Salt {
             record => record.size() as usize,
         };
         let size: usize = records.iter().map(own_size).sum();
-        let mut buffer = Vec::<u8>::with_capacity(7 * BLOCK + size + size.min(largest_guarded));
-        let start = buffer.as_ptr().align_offset(BLOCK) + parity::BLOCKS * BLOCK;
+        let mut buffer = Vec::<u8>::with_capacity(5 * BLOCK + size + size.min(largest_guarded));
+        let start = buffer.as_ptr().align_offset(BLOCK);
         buffer.resize(start + Self::HEADER, 0);
         let mut batch = Batch { buffer, start, lent: Vec::new() };
         for record in records {
@@ -125,7 +125,7 @@ impl Salt {
 
 /// The disk can take all of it from where it lies.
 pub struct Batch<'a> {
-    /// The batch begins at `start`, which is that of a block in memory. There is room for a parity before it.
+    /// The batch begins at `start`, which is that of a block in memory.
     buffer: Vec<u8>,
     start: usize,
     /// Whole blocks of large entries, each with the place in the buffer at which it is left out.
@@ -137,25 +137,16 @@ impl<'a> Batch<'a> {
         self.pieces().map(<[u8]>::len).sum::<usize>().next_multiple_of(BLOCK)
     }
 
-    /// Has it follow itself.
-    pub fn double(&mut self) {
-        assert!(self.lent.is_empty(), "only an entry that is too large to double is lent");
-        self.buffer.resize(self.start + self.room(), 0);
-        self.buffer.extend_from_within(self.start..);
-    }
-
-    /// Adds its [`parity`], after it or else before it.
-    pub fn add_parity(&mut self, is_after: bool) {
-        assert!(self.lent.is_empty(), "an entry that is lent is too large for a parity");
-        self.buffer.resize(self.start + self.room(), 0);
-        for block in &parity::of(self.buffer[self.start..].as_chunks().0) {
-            if is_after {
-                self.buffer.extend_from_slice(block);
-            } else {
-                self.start -= BLOCK;
-                self.buffer[self.start..][..BLOCK].copy_from_slice(block);
-            }
+    /// Has another copy follow it, with or without the [`mending::parity`] in between.
+    pub fn guard(&mut self, has_parity: bool) {
+        assert!(self.lent.is_empty(), "only an entry that is too large to guard is lent");
+        let copy = self.start..self.start + self.room();
+        self.buffer.resize(copy.end, 0);
+        if has_parity {
+            let parity = mending::parity(self.buffer[copy.clone()].as_chunks().0);
+            self.buffer.extend_from_slice(&parity);
         }
+        self.buffer.extend_from_within(copy);
     }
 
     /// What to write, and where.

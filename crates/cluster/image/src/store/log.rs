@@ -4,9 +4,10 @@
 //! and are never renamed: only the batches' numbers give their order. Each batch is synced before the
 //! next is written. So a bad batch with a later one after it is damage, and can't be a torn write.
 //!
-//! The last batch has none after it. So a small one is written with a *guard* in the same flush: its [`parity`].
-//! A large one is *exposed*, and counts as durable only once another has followed it. The slower a disk is over any
-//! flush, the more bytes a second one is worth, and the larger the batches that are guarded by a double.
+//! The last batch has none after it, and damage to it leaves what a torn write may. So a small one is written with a *guard*
+//! in the same flush: a parity and a second copy, for [`mending`]. A large one is *exposed*, and counts as durable only once
+//! another has followed it. The slower a disk is over any flush, the more bytes a second one is worth, and the larger the
+//! batches that are guarded by a copy alone.
 //!
 //! A guard must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
 //! each overwrites the guard of the one before last.
@@ -21,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use super::batch::{Record, Salt};
 use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
-use super::parity;
+use super::mending;
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
@@ -32,8 +33,7 @@ const NOT_WORTH_ZEROS: u64 = 512 << 10;
 const ZEROS_AT_ONCE: usize = 256 << 10;
 const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing more than this costs more than another flush.
-const LARGEST_SMALL: usize = parity::MOST_BLOCKS * BLOCK;
-const PARITY: usize = parity::BLOCKS * BLOCK;
+const LARGEST_SMALL: usize = mending::MOST_BLOCKS * BLOCK;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
 /// From this on a flush is worth the bytes that a modest disk writes meanwhile, at this many in a second.
@@ -79,7 +79,7 @@ pub fn segment_name(file: u64) -> String {
 pub struct End {
     pub next_batch: u64,
     pub is_exposed: bool,
-    pub rests_on_parity: bool,
+    pub wants_follower: bool,
     /// Whether part of a further batch was found. A power cut has torn that, or else it is damaged beyond mending.
     pub is_broken: bool,
 }
@@ -120,7 +120,7 @@ pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
     is_exposed: bool,
-    rests_on_parity: bool,
+    wants_follower: bool,
     /// Which end of the gap has the last batch, and the room that its guard takes there.
     last_was_in_front: bool,
     last_guard: u64,
@@ -142,7 +142,7 @@ pub struct Log {
 impl Log {
     /// Goes on from the segments that recovery found.
     pub fn resume(disk: Arc<Disk>, salt: Salt, end: End, segments: Vec<Segment>) -> io::Result<Self> {
-        let End { next_batch, is_exposed, rests_on_parity, .. } = end;
+        let End { next_batch, is_exposed, wants_follower, .. } = end;
         let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
         let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
         live.make_contiguous().sort_by_key(|segment| segment.first_batch);
@@ -153,7 +153,7 @@ impl Log {
             disk,
             salt,
             is_exposed,
-            rests_on_parity,
+            wants_follower,
             last_was_in_front: false,
             last_guard: 0,
             latency: Duration::ZERO,
@@ -178,9 +178,9 @@ impl Log {
         self.is_exposed
     }
 
-    /// Whether damage to three blocks of the last batch would pass for a torn write. An empty batch after it ends that.
-    pub fn rests_on_parity(&self) -> bool {
-        self.rests_on_parity
+    /// Whether the last batch should be followed by an empty one if it stays the last, so that any damage to it is noticed.
+    pub fn wants_follower(&self) -> bool {
+        self.wants_follower
     }
 
     /// What any flush takes, if the disk is slow for its flushes.
@@ -203,7 +203,7 @@ impl Log {
 
     /// Whether a small batch with records of about this size fits the segment that is being written.
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.fits((Salt::room(bytes as usize) + PARITY) as u64)
+        self.fits((2 * Salt::room(bytes as usize) + BLOCK) as u64)
     }
 
     fn fits(&self, needed: u64) -> bool {
@@ -218,12 +218,12 @@ impl Log {
         let mut batch = self.salt.seal(self.next_batch, records, self.largest_guarded());
         let (is_small, is_guarded) = (batch.room() <= LARGEST_SMALL, batch.room() <= self.largest_guarded());
         let room = batch.room() as u64;
-        let guard = if is_small { PARITY as u64 } else { u64::from(is_guarded) * room };
+        let guard = if is_guarded { room + u64::from(is_small) * BLOCK as u64 } else { 0 };
         let needed = room + guard;
         let mut left_empty = 0;
         // An empty segment was started for this very batch, and grows to fit it.
         if !self.fits(needed) && self.live.back().is_none_or(|segment| segment.used > 0) {
-            // Large batches and their doubles may leave most of each segment unused.
+            // Large batches and their guards may leave most of each segment unused.
             left_empty =
                 self.live.back().filter(|_| is_guarded).map_or(0, |it| it.size.saturating_sub(it.used));
             self.start_segment()?;
@@ -234,10 +234,8 @@ impl Log {
             segment.gap = 0..segment.size;
         }
         let is_in_front = !self.last_was_in_front;
-        if is_small {
-            batch.add_parity(is_in_front);
-        } else if is_guarded {
-            batch.double();
+        if is_guarded {
+            batch.guard(is_small);
         }
         let began = Instant::now();
         let offset = if is_in_front { segment.gap.start } else { segment.gap.end - needed };
@@ -256,7 +254,7 @@ impl Log {
             false => segment.gap.end -= room,
         }
         (self.last_was_in_front, self.last_guard) = (is_in_front, guard);
-        self.rests_on_parity = is_small && room > BLOCK as u64;
+        self.wants_follower = is_small && room > BLOCK as u64;
         segment.used += room;
         segment.note_entries(records);
         (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_guarded);

@@ -1,9 +1,8 @@
 //! Reading a folder back: its checkpoint, and then its log up to the last whole batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,7 +15,7 @@ use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
 use super::loader::open_pages;
 use super::log::{End, Log, SEGMENT_PREFIX, Segment, segment_name};
-use super::parity::{Mended, Search};
+use super::mending::{self, Mended};
 use super::reader::Reader;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError, Wake};
 use crate::envelope::{self, Envelope};
@@ -140,8 +139,8 @@ pub fn read(
     }
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
     let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, extent, since: 0, chunks: Vec::new() };
-    let (mut next_batch, mut last_guard) = (header.first_batch, Guard::Double);
-    while let Some(Batch { records, guard, .. }) = scan.batches.remove(&next_batch) {
+    let (mut next_batch, mut is_exposed, mut wants_follower) = (header.first_batch, false, false);
+    while let Some(Batch { records, body, whole_copies }) = scan.batches.remove(&next_batch) {
         if extent == Extent::BeforeIncrements && records.iter().any(|it| matches!(it, Record::Installed(_))) {
             break;
         }
@@ -152,7 +151,8 @@ pub fn read(
             Error::Unread(cause) => StoreError::Unread(cause),
             error => corrupt(disk, "", &format!("an increment in the log: {error}")),
         })?;
-        (next_batch, last_guard) = (next_batch + 1, guard);
+        (next_batch, is_exposed) = (next_batch + 1, whole_copies < 2);
+        wants_follower = Salt::room(body.len()) > BLOCK;
     }
     let mut recovered = replay.recovered;
     if next_batch < header.next_batch {
@@ -161,9 +161,8 @@ pub fn read(
     }
     let missing = (next_batch < scan.begun.unwrap_or(0).max(header.next_batch))
         .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
-    let is_exposed = matches!(last_guard, Guard::None | Guard::Spent);
     let is_broken = scan.begun == Some(next_batch);
-    let end = End { next_batch, is_exposed, rests_on_parity: last_guard == Guard::Parity, is_broken };
+    let end = End { next_batch, is_exposed, wants_follower, is_broken };
     let damage = scan.unreadable.or(missing);
     let left_over = std::mem::take(&mut checkpoint.left_over);
     let checkpoint = chain.map_or_else(|| Checkpoint::PutOff(checkpoint.into()), Checkpoint::Loaded);
@@ -227,17 +226,8 @@ impl Replay<'_> {
 struct Batch {
     records: Vec<Record>,
     body: Bytes,
-    guard: Guard,
-}
-
-/// What was found of a batch's parity or double.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Guard {
-    None,
-    Parity,
-    Double,
-    /// Its parity has mended the batch.
-    Spent,
+    /// None, if it has been mended.
+    whole_copies: usize,
 }
 
 /// A search of every block for batches, since there may be good ones after a damaged one.
@@ -283,10 +273,9 @@ impl<'a> Scan<'a> {
         match self.batches.get_mut(&number) {
             None => drop(self.batches.insert(number, batch)),
             // A write that was torn, and then made again.
-            Some(first) if first.guard != Guard::Spent && batch.guard == Guard::Spent => {}
-            Some(first) if first.guard == Guard::Spent && batch.guard != Guard::Spent => *first = batch,
-            Some(first) if first.body == batch.body && batch.guard == Guard::Spent => {}
-            Some(first) if first.body == batch.body => first.guard = Guard::Double,
+            Some(first) if first.whole_copies > 0 && batch.whole_copies == 0 => {}
+            Some(first) if first.whole_copies == 0 && batch.whole_copies > 0 => *first = batch,
+            Some(first) if first.body == batch.body => first.whole_copies += batch.whole_copies,
             Some(_) => {
                 return Err(corrupt(self.disk, "", &format!("the log has two batches numbered {number}")));
             }
@@ -312,19 +301,23 @@ impl<'a> Scan<'a> {
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
         let mut segment = Segment { file, size, first_batch: u64::MAX, ..Segment::default() };
-        let mut whole = Vec::new();
+        let (mut placed, mut whole) = (Vec::new(), HashSet::new());
         for offset in (0..bytes.len()).step_by(BLOCK) {
             let batch = self.salt.unseal(&bytes[offset..]).filter(|(number, _)| *number >= self.first);
             let Some((number, body)) = batch else { continue };
             self.begun = self.begun.max(Some(number));
             let Some(body) = body else { continue };
             let blocks = offset / BLOCK..(offset + Salt::room(body.len())) / BLOCK;
-            whole.push(Placed { number, body: bytes.slice_ref(body), guard: Guard::None, blocks });
+            placed.push((blocks, number, bytes.slice_ref(body), 1));
+            whole.insert(number);
         }
+        let is_wanted = |number| number >= self.first && !whole.contains(&number);
+        let mended = mending::search(self.salt, bytes.as_chunks().0, is_wanted);
+        placed.extend(mended.into_iter().map(|Mended { number, body, blocks }| (blocks, number, body, 0)));
+        placed.sort_by_key(|(blocks, ..)| blocks.start);
 
-        let search = Search { salt: self.salt, blocks: bytes.as_chunks().0, first: self.first };
         let mut end = 0;
-        for Placed { number, body, guard, blocks } in with_parities(whole, &search) {
+        for (blocks, number, body, whole_copies) in placed {
             let records = Record::all_in(&body, &body);
             let records = records.map_err(|error| corrupt(self.disk, &name, &error.to_string()))?;
             let [start, next] = [blocks.start, blocks.end].map(|block| (block * BLOCK) as u64);
@@ -334,50 +327,12 @@ impl<'a> Scan<'a> {
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
             self.begun = self.begun.max(Some(number));
-            self.add(number, Batch { records, body, guard })?;
+            self.add(number, Batch { records, body, whole_copies })?;
         }
         segment.note_gap(end..size);
         self.segments.push(segment);
         Ok(())
     }
-}
-
-/// A batch in a segment.
-struct Placed {
-    number: u64,
-    body: Bytes,
-    guard: Guard,
-    /// With its parity's, which must not be overwritten either.
-    blocks: Range<usize>,
-}
-
-/// Adds to a segment's whole batches their parities, and the batches that theirs can mend. All are in order.
-fn with_parities(mut whole: Vec<Placed>, search: &Search) -> Vec<Placed> {
-    let mut mended = Vec::new();
-    for next in 0..=whole.len() {
-        let (before, after) = whole.split_at_mut(next);
-        let mut gap = before.last().map_or(0, |it| it.blocks.end)
-            ..after.first().map_or(search.blocks.len(), |it| it.blocks.start);
-        // An earlier parity may lie just where a block of the next batch did not land.
-        let place = |Mended { number, body, blocks }| Placed { number, body, guard: Guard::Spent, blocks };
-        mended.extend(search.mend_within(gap.clone()).into_iter().map(place));
-        let guard = |is_whole| if is_whole { Guard::Parity } else { Guard::None };
-        if let Some(last) = before.last_mut() {
-            let (reach, is_whole) = search.guard(&last.blocks, true, &gap);
-            gap.start += reach;
-            last.blocks.end = gap.start;
-            last.guard = last.guard.max(guard(is_whole));
-        }
-        if let Some(first) = after.first_mut() {
-            let (reach, is_whole) = search.guard(&first.blocks, false, &gap);
-            (first.guard, first.blocks.start) = (guard(is_whole), gap.end - reach);
-        }
-    }
-    // A single block can be mended from its weighted sum alone, wherever that lies.
-    mended.retain(|it| whole.iter().all(|whole| whole.number != it.number));
-    whole.extend(mended);
-    whole.sort_by_key(|it| it.blocks.start);
-    whole
 }
 
 /// Without its padding.

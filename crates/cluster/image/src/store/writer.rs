@@ -282,7 +282,7 @@ impl Writer {
 
     /// The last batch may stay the last for long, so any damage to it should be noticed.
     fn prepare_for_lull(&mut self) -> io::Result<()> {
-        if self.log.rests_on_parity() {
+        if self.log.wants_follower() {
             self.disk.retries.until_done(|| self.log.write(&[]))?;
         }
         let is_spare_free = self.background.is_none() && self.copy.is_none();

@@ -1,4 +1,4 @@
-//! What a small batch of the log costs, and what its parity mends.
+//! What a small batch of the log costs, and what becomes of the last one if it is torn or damaged.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -63,44 +63,79 @@ fn log_ending_with(machine: &Machine, earlier: u64, blocks: usize) -> (Vec<Entry
     (entries, before, read(machine))
 }
 
-#[test]
-fn any_two_blocks_of_the_last_batch_may_be_damaged_or_never_land() {
-    // At either end of a segment, and alone in one.
-    for (earlier, blocks) in [(1, 1), (2, 1), (1, 2), (2, 2), (1, 5), (2, 5), (3, 17)] {
+/// Release 0.3 wrote two copies, and needed one whole.
+fn a_double_survives(bad: &[usize], blocks: usize, written: usize) -> bool {
+    bad.iter().all(|at| *at >= blocks) || bad.iter().all(|at| *at < written - blocks)
+}
+
+/// Tries each set of the blocks that were written, with each kind of damage, and at either end of a segment.
+fn damage_last_batch(blocks: usize, sets: impl Fn(usize) -> Vec<Vec<usize>>) {
+    for earlier in [1, 2] {
         let machine = Machine::new();
         let (entries, before, after) = log_ending_with(&machine, earlier, blocks);
         let written = changed_blocks(&before, &after);
-        assert_eq!(written.len(), blocks + 2);
-        let pairs = (0..written.len()).flat_map(|one| (0..=one).map(move |other| [one, other]));
-        for (pair, kind) in pairs.flat_map(|it| [0, 1, 2].map(|kind| (it, kind))) {
-            put_back(&machine, &after);
-            for place in pair.map(|it| &written[it]) {
+        for (bad, kind) in sets(written.len()).iter().flat_map(|it| [0, 1, 2, 3].map(|kind| (it, kind))) {
+            for place in bad.iter().map(|at| &written[*at]) {
                 let mut flipped = block_of(&after, place).to_vec();
                 flipped[place.1 / BLOCK % 7] ^= 0x40;
-                put(place, [block_of(&before, place), &[0x5a; BLOCK], &flipped][kind]);
+                put(place, [block_of(&before, place), &[0; BLOCK], &[0x5a; BLOCK], &flipped][kind]);
             }
-            let (running, recovered) = machine.start();
-            assert!(recovered.entries == entries, "{pair:?} of {blocks} blocks, {kind}");
-            assert!(!running.store.had_broken_write());
+            let found = image::store::read_if_sound(&machine.folder(), |_| None).unwrap().entries;
+            let must_survive = a_double_survives(bad, blocks, written.len())
+                || bad.len() <= 2
+                || bad[bad.len() - 1] - bad[0] <= blocks;
+            assert!(
+                found == entries || !must_survive && found == entries[..earlier as usize],
+                "{bad:?} of {blocks} blocks, {kind}"
+            );
+            bad.iter().for_each(|at| put(&written[*at], block_of(&after, &written[*at])));
         }
     }
 }
 
 #[test]
-fn a_last_batch_that_is_beyond_mending_is_reported() {
-    let machine = Machine::new();
-    let (entries, before, after) = log_ending_with(&machine, 2, 5);
-    changed_blocks(&before, &after)[2..5].iter().for_each(|place| put(place, &[0x5a; BLOCK]));
-    let (running, recovered) = machine.start();
-    assert!(recovered.entries == entries[..2] && running.store.had_broken_write());
+fn the_last_batch_survives_each_set_of_bad_blocks_that_a_double_would() {
+    let all =
+        |count| (0..1 << count).map(|set| (0..count).filter(|at| set >> at & 1 == 1).collect()).collect();
+    (1..=3).for_each(|blocks| damage_last_batch(blocks, all));
+}
+
+#[test]
+fn the_last_batch_survives_any_run_of_bad_blocks_that_is_one_longer_than_itself() {
+    for blocks in [5, 17, 64] {
+        let runs = |count: usize| {
+            let of = |len: usize| (0..=count - len).map(move |start| Vec::from_iter(start..start + len));
+            of(3).chain(of(blocks + 1)).collect()
+        };
+        damage_last_batch(blocks, runs);
+    }
+}
+
+#[test]
+fn the_last_batch_survives_any_two_bad_blocks() {
+    damage_last_batch(17, |count| {
+        (0..count).flat_map(|last| (0..last).map(move |it| vec![it, last])).collect()
+    });
+}
+
+#[test]
+fn a_last_batch_is_reported_only_if_it_is_beyond_mending() {
+    for (bad, is_lost) in [(2..8, false), (2..9, true)] {
+        let machine = Machine::new();
+        let (entries, before, after) = log_ending_with(&machine, 2, 5);
+        changed_blocks(&before, &after)[bad].iter().for_each(|place| put(place, &[0x5a; BLOCK]));
+        let (running, recovered) = machine.start();
+        assert!(recovered.entries == entries[..3 - usize::from(is_lost)]);
+        assert_eq!(running.store.had_broken_write(), is_lost);
+    }
 }
 
 #[test]
 fn a_batch_that_was_mended_outlasts_later_writes_and_restarts() {
-    for (earlier, bad) in [1, 2].into_iter().flat_map(|earlier| (0..5).map(move |bad| (earlier, bad))) {
+    for (earlier, bad) in [1, 2].into_iter().flat_map(|earlier| (0..7).map(move |bad| (earlier, bad))) {
         let machine = Machine::new();
         let (mut entries, before, after) = log_ending_with(&machine, earlier, 3);
-        [bad, (bad + 2) % 5].iter().for_each(|at| put(&changed_blocks(&before, &after)[*at], &[0; BLOCK]));
+        [bad, (bad + 4) % 7].iter().for_each(|at| put(&changed_blocks(&before, &after)[*at], &[0; BLOCK]));
         for _ in 0..3 {
             let (mut running, recovered) = machine.start();
             assert!(recovered.entries == entries);
@@ -123,8 +158,9 @@ fn whichever_blocks_of_a_write_land_the_log_has_all_before_it_and_goes_on() {
             let lost = written.iter().enumerate().filter(|(at, _)| missing >> at & 1 == 1);
             lost.for_each(|(_, place)| put(place, block_of(&before, place)));
             let (mut running, recovered) = machine.start();
-            let mut kept = entries[..entries.len() - usize::from(missing.count_ones() > 2)].to_vec();
-            assert!(recovered.entries == kept, "{missing:b}");
+            let mut kept = recovered.entries;
+            let is_lost = kept == entries[..earlier as usize];
+            assert!(kept == entries || is_lost && missing.count_ones() > 2, "{missing:b}");
 
             kept.push(Entry { term: 2, ..noise(kept.len() as u64 + 1, 3) });
             save(&mut running, &kept[kept.len() - 1]);
@@ -172,7 +208,7 @@ impl Writes for Counting {
 }
 
 #[test]
-fn a_small_batch_takes_two_blocks_more_than_its_own() {
+fn a_small_batch_is_written_twice_with_one_block_more() {
     let (folder, blocks) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let counter = Arc::clone(&blocks);
     let device = move || Box::new(Counting(Arc::clone(&counter), DirectWrites::default())) as _;
@@ -185,7 +221,7 @@ fn a_small_batch_takes_two_blocks_more_than_its_own() {
         while store.durable().unwrap() < ticket {
             std::thread::sleep(Duration::from_millis(1));
         }
-        assert_eq!(blocks.load(Ordering::Relaxed), size + 2);
+        assert_eq!(blocks.load(Ordering::Relaxed), 2 * size + 1);
     }
 }
 
