@@ -214,6 +214,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [On a saturated disk, a replica's folder had no bound](folder-without-bound.md)
 - [A founder that died as its service went live left it `starting` for good](founder-dies-with-the-files.md)
 - [A power cut in an import left the service's memory in a file](import-leaves-its-spool.md)
+- [A kept copy that was deleted for room left its base files](kept-base-files.md)
 - [Damage to a log's last batch passed for a torn write](last-batch.md)
 - [A system file that is first opened after a move came from the new machine](late-system-file.md)
 - [A new service's backups were elected before they had its files](launch-without-files.md)

@@ -28,7 +28,7 @@ After each return, the node that had kept the copy was made the primary, and the
 ## What it found
 
 **Base files outlast their kept copy.** A service had a file of 100 MB from `cp`. On a disk of 600 MB its kept copy was deleted for room, and the file stayed, since unused base files are collected every ten minutes and only after ten more.
-With 30 MB left, a live replica then found the disk full. Any removed replica's files linger so, but here that can begin an hour later. It is not mended: a shorter grace would delete uploads that are under way, so it takes a collection of that one portion.
+With 30 MB left, a live replica then found the disk full. Any removed replica's files linger so, but here that can begin an hour later. It has since [been mended](../bugs/kept-base-files.md).
 
 **A source that loses power and is back within a second** may never be suspected. Its receiver then waits out the 20 s of the copy's timeout. Only a local cluster boots so fast.
 

@@ -524,7 +524,11 @@ fn a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_
 }
 
 fn with_small_disks(test: fn(&TestCluster)) {
-    let cluster = TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() });
+    on_small_disks(TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() }), test);
+}
+
+/// For a cluster of four nodes.
+pub fn on_small_disks(cluster: TestCluster, test: fn(&TestCluster)) {
     let mount_one = |disk: &Path| mount("none", disk, "tmpfs", MountFlags::empty(), c"size=100M").unwrap();
     with_mounted_disks(&cluster, &[1, 2, 3, 4].map(Machine::Node), mount_one, test);
 }

@@ -9,6 +9,7 @@ use lab::dev::Layout;
 use lab::load::{Load, Plan};
 use wire::NodeId;
 
+use crate::disks::on_small_disks;
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
 
 const HEAP: u64 = 48 << 20;
@@ -89,6 +90,24 @@ fn a_kept_copy_that_is_damaged_is_copied_whole() {
     assert_eq!(lose(&cluster, successor), keeper);
     assert!(cluster.bytes_received(machine(keeper)) > HEAP * 9 / 10);
     answer_from(&cluster, keeper, load);
+}
+
+#[test]
+fn a_kept_copy_that_is_deleted_for_room_frees_its_base_files_too() {
+    const FILE: u64 = 30 << 20;
+    on_small_disks(four_nodes(), |cluster| {
+        fs::write(cluster.scratch("large"), vec![7; FILE as usize]).unwrap();
+        cluster.ok("run depot --copy large:/large -- sleep 600");
+        let keeper = cluster.await_state("depot", State::Protected).backups[0];
+        lose(cluster, keeper);
+        bring_back(cluster, keeper);
+
+        let disk = cluster.lab.disk(machine(keeper));
+        let free = || rustix::fs::statvfs(&disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+        fs::write(disk.join("filler"), vec![7; (free() - (5 << 20)) as usize]).unwrap();
+        await_value(free, |bytes| *bytes > FILE);
+        await_value(|| cluster.node(keeper).kept, |kept| *kept == 0);
+    });
 }
 
 #[test]

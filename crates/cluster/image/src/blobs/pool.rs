@@ -12,6 +12,7 @@
 //! Knowing a hash gives no right to a blob. A user gets one by bringing its bytes, or from the pool's owner.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
@@ -157,6 +158,34 @@ impl Pool {
         Ok(())
     }
 
+    /// Takes away one user's portion, and returns the names that it had. That frees no room yet, and so is quick.
+    pub fn take_away(&self, user: &str) -> io::Result<Vec<OsString>> {
+        let folder = self.0.portions.join(user);
+        let entries = unless_missing(fs::read_dir(&folder))?.into_iter().flatten();
+        let names = entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        unless_missing(fs::remove_dir_all(folder)).map(|_| names)
+    }
+
+    /// Removes those of the `names` that no user has, with no grace, unless an operator is about to use them.
+    pub fn collect_now(&self, names: &[OsString], unless_offered_within: Duration) -> io::Result<u64> {
+        let is_offered = |name: &OsStr| {
+            let blob = Path::new(name).file_stem().and_then(OsStr::to_str).and_then(parse_hash);
+            blob.is_some_and(|it| {
+                self.offered().get(&it).is_some_and(|at| at.elapsed() < unless_offered_within)
+            })
+        };
+        names.iter().map(|name| self.remove_if_unused(name, |_| !is_offered(name))).sum()
+    }
+
+    /// Returns how many bytes that freed.
+    fn remove_if_unused(&self, name: &OsStr, is_due: impl Fn(&Metadata) -> bool) -> io::Result<u64> {
+        let path = self.0.blobs.join(name);
+        let found = unless_missing(fs::symlink_metadata(&path))?;
+        let Some(garbage) = found.filter(|found| found.nlink() == 1 && is_due(found)) else { return Ok(0) };
+        unless_missing(fs::remove_file(self.0.synced.join(name)))?;
+        unless_missing(fs::remove_file(path)).map(|_| garbage.len())
+    }
+
     /// Removes the blobs that nobody has had or asked for within `grace`, and returns how many bytes that freed.
     pub fn collect_garbage(&self, grace: Duration) -> io::Result<u64> {
         for entry in fs::read_dir(&self.0.incoming)? {
@@ -170,13 +199,7 @@ impl Pool {
         self.offered().retain(|_, at| at.elapsed() < grace);
         let mut freed = 0;
         for entry in fs::read_dir(&self.0.blobs)? {
-            let entry = entry?;
-            let is_garbage = |found: &Metadata| found.nlink() == 1 && age(found) >= grace;
-            if let Some(found) = unless_missing(entry.metadata())?.filter(is_garbage) {
-                unless_missing(fs::remove_file(self.0.synced.join(entry.file_name())))?;
-                unless_missing(fs::remove_file(entry.path()))?;
-                freed += found.len();
-            }
+            freed += self.remove_if_unused(&entry?.file_name(), |found| age(found) >= grace)?;
         }
         let unsynced = Vec::from_iter(self.never_synced().keys().copied());
         for gone in unsynced.into_iter().filter(|blob| !self.whole().path(*blob).exists()) {

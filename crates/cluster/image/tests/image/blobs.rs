@@ -124,6 +124,21 @@ fn garbage_is_what_no_user_has_and_nobody_has_lately_asked_for() {
 }
 
 #[test]
+fn a_portion_that_is_taken_away_frees_at_once_what_nobody_else_has_or_is_about_to_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let pool = Pool::open(folder.path()).unwrap();
+    let [user, leaver] = ["user", "leaver"].map(|name| pool.portion(name).unwrap());
+    let [own, shared, offered] =
+        ["own", "shared", "offered"].map(|text| leaver.store().ingest(text.as_bytes(), None).unwrap().0);
+    let uploaded = pool.whole().store().ingest(&b"uploaded"[..], None).unwrap().0;
+    assert!(user.grant(shared) && pool.hold(offered));
+    let names = pool.take_away("leaver").unwrap();
+    assert_eq!(pool.collect_now(&names, Duration::from_secs(3600)).unwrap(), 3);
+    assert_eq!([own, shared, offered, uploaded].map(|blob| pool.hold(blob)), [false, true, true, true]);
+    assert!(pool.take_away("leaver").unwrap().is_empty());
+}
+
+#[test]
 fn a_blob_that_a_user_has_found_is_never_collected_from_under_it() {
     let folder = tempfile::tempdir().unwrap();
     let pool = Pool::open(folder.path()).unwrap();

@@ -97,15 +97,17 @@ impl GivenUp {
     }
 
     /// Deletes those that are not wanted, and those whose time is up. A clock that has gone back ends it too.
-    pub fn review(&self, now: SystemTime, is_wanted: impl Fn(ServiceId) -> bool) {
+    /// Returns whose they were.
+    pub fn review(&self, now: SystemTime, is_wanted: impl Fn(ServiceId) -> bool) -> Vec<ServiceId> {
         let is_recent = |copy: &KeptCopy| now.duration_since(copy.since).is_ok_and(|age| age < KEPT_FOR);
         let is_due = |service: &ServiceId, copy: &mut KeptCopy| !is_wanted(*service) || !is_recent(copy);
         let due = Vec::from_iter(self.copies.lock().extract_if(.., is_due));
         due.iter().for_each(|(_, copy)| self.delete(&copy.path));
+        due.into_iter().map(|(service, _)| service).collect()
     }
 
     /// Deletes the oldest, in a hurry, until the disk has room again and they are few enough to be listed in etcd.
-    pub fn make_room(&self, room: impl Fn() -> i64) {
+    pub fn make_room(&self, room: impl Fn() -> i64, free_base_files: impl Fn(ServiceId)) {
         let count = || self.copies.lock().len();
         while count() > MOST_KEPT || count() > 0 && room() < 0 {
             let copies = self.copies.lock();
@@ -116,6 +118,7 @@ impl GivenUp {
             let Some((service, path)) = oldest else { return };
             tracing::info!(%service, "deleting a kept copy for want of room");
             let _ = image::store::delete_at_once(&path);
+            free_base_files(service);
             self.copies.lock().extract_if(service..=service, |_, copy| copy.path == path).for_each(drop);
         }
     }
@@ -172,9 +175,9 @@ mod tests {
     fn a_disk_that_fills_gives_up_the_oldest_first_and_no_more_than_it_must() {
         let (_scratch, given_up, _) = three_copies();
         let folders = || fs::read_dir(given_up.folder.given_up()).unwrap().count() as i64;
-        given_up.make_room(|| 2 - folders());
+        given_up.make_room(|| 2 - folders(), |service| assert_eq!(service.0, 1));
         assert_eq!(on_disk(&given_up), [2, 3]);
-        given_up.make_room(|| -1);
+        given_up.make_room(|| -1, drop);
         assert_eq!(on_disk(&given_up), [0; 0]);
     }
 
@@ -201,7 +204,7 @@ mod tests {
         std::os::unix::fs::symlink(&elsewhere, given_up.folder.store(service)).unwrap();
         given_up.keep(service, now).unwrap();
         assert_eq!(on_disk(&given_up), [1, 2, 3]);
-        given_up.make_room(|| -1);
+        given_up.make_room(|| -1, drop);
         assert!(elsewhere.join("precious").exists());
     }
 }

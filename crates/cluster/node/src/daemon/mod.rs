@@ -268,7 +268,7 @@ impl Node {
     }
 
     pub fn delete_given_up(&self) {
-        self.0.given_up.review(SystemTime::now(), |_| false);
+        self.0.review_given_up(|_| false);
     }
 
     fn end_replica(
@@ -509,9 +509,15 @@ impl Daemon {
         loop {
             thread::sleep(given_up::REVIEW_EVERY);
             let is_live = |id| self.roster.borrow().get(id).is_some_and(|it| it.state == RecordState::Live);
-            self.given_up.review(SystemTime::now(), is_live);
-            self.given_up.make_room(|| given_up::spare_room(&self.folder.0));
+            self.review_given_up(is_live);
+            let room = || given_up::spare_room(&self.folder.0);
+            self.given_up.make_room(room, |service| self.free_files_of_kept_copy(service));
         }
+    }
+
+    fn review_given_up(&self, is_wanted: impl Fn(ServiceId) -> bool) {
+        let deleted = self.given_up.review(SystemTime::now(), is_wanted);
+        deleted.into_iter().for_each(|service| self.free_files_of_kept_copy(service));
     }
 
     /// A process keeps the folder of base files that it began with. If that is left behind, it would see no new file.

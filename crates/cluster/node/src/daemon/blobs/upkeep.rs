@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use image::Pool;
+use wire::ServiceId;
 
 use crate::daemon::Daemon;
 
@@ -30,14 +31,34 @@ pub fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
     let keep_collecting = move || {
         loop {
             thread::sleep(grace);
-            match collect() {
-                Ok(0) => {}
-                Ok(bytes) => tracing::info!(bytes, "removed unused base files"),
-                Err(error) => tracing::warn!("can't remove unused base files: {error}"),
-            }
+            tell_of_collection(collect());
         }
     };
     thread::Builder::new().name("collector".into()).spawn(keep_collecting).map(drop)
+}
+
+impl Daemon {
+    /// For a copy that has been deleted. The collector's grace would keep their room from the replicas.
+    pub(in crate::daemon) fn free_files_of_kept_copy(&self, service: ServiceId) {
+        let free = || {
+            let (pool, changing) = (&self.blobs.pool, self.changing.lock());
+            if self.folder.replica(service).try_exists()? {
+                return Ok(0);
+            }
+            let names = pool.take_away(&service.to_string())?;
+            drop(changing);
+            pool.collect_now(&names, self.config.blob_grace)
+        };
+        tell_of_collection(free());
+    }
+}
+
+fn tell_of_collection(freed: io::Result<u64>) {
+    match freed {
+        Ok(0) => {}
+        Ok(bytes) => tracing::info!(bytes, "removed unused base files"),
+        Err(error) => tracing::warn!("can't remove unused base files: {error}"),
+    }
 }
 
 /// Reads the replicas' base files from the disk, over and over. A replica soon misses one that this removes.
