@@ -29,7 +29,6 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [After failures on every machine, clients wait for the next try](long-back-off.md)
 - [A little loss on a long path stalls a busy service](long-lossy-path.md)
 - [One overheard question let anyone speak for a gateway for good](overheard-check.md)
-- [Three seconds of read errors cost replicas their memory and stores](passing-read-errors.md)
 - [A passing shortage of memory cost a service its state](passing-shortage.md)
 - [Passwords were printed, and lay in etcd in the clear](passwords-in-the-clear.md)
 - [Without etcd and one node, quiet services' calls failed or stalled](quiet-chain.md)
@@ -224,6 +223,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Mending a folder on a full disk stranded a sound store](mending-strands-a-store.md)
 - [A service of 45 MB needed 2.6 GB on a new replica](moved-pages-multiply.md)
 - [A node with no free block could not start after a reboot](no-start-on-a-full-disk.md)
+- [Three seconds of read errors cost replicas their memory and stores](passing-read-errors.md)
 - [A primary whose disk was really full could not be drained, replaced or stopped](really-full-disk.md)
 - [After a power cut, a service with many base files waited for each in turn](reboot-with-many-base-files.md)
 - [Under `sandbox --restore-every 20ms`, Python hardly got anywhere](restores-copy-base-files.md)

@@ -26,6 +26,11 @@ Area: Disks and files
 - **Fix.** The page file's verdict leaves the note too. The second chance lasts until the replica has a seat. A copy that it has got is set aside in its turn, so a recovery loses nothing by the exchange.
 - **Tests.** `read_errors::stores_with_a_page_that_could_not_be_read_for_long_are_used_once_it_can` and `stores_with_a_page_that_for_long_only_the_primary_could_read_are_used_once_they_can`, and `a_page_that_stays_unreadable_*` in `image`.
 - **Cost.** A node may hold one more copy until its replica is repaired.
-- **Left.** A process that starts with a copy can't tell whether that has ever had a seat, and so puts nothing back. `recover` still reads the old store.
-  An independent check, by a model, showed that in both modes: the service still held 25 s after the errors had ended.
-  To try: a note in the new store's folder that it has had no seat, removed durably before it acknowledges a membership that names it.
+
+## A restart in between
+
+- **Showed.** An independent check, by a model, restarted two such replicas after they had got their copies. In both modes the service still held 25 s after the errors had ended.
+- **Cause.** Only a process that began empty watched the old store, since one that began with a copy could not tell whether that had had a seat.
+- **Fix.** It can tell. A voter's id carries its store's name, so the log's own membership says whether this store has a seat. Every process now watches, until it has.
+- **Test.** `read_errors::stores_that_were_set_aside_are_used_though_*`.
+- **Not taken.** A note in the new store's folder, removed durably before the replica acknowledges a membership that names it.

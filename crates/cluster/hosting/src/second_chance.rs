@@ -22,7 +22,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct SecondChance(Arc<AtomicBool>);
 
 impl SecondChance {
-    /// For an empty `store`. `None` if nothing lies beside it.
+    /// `None` if nothing lies beside the `store`.
     pub fn watch(store: &Path, options: Options, wake: impl Fn() + Send + 'static) -> Result<Option<Self>> {
         let folders = folders_aside(store).unwrap_or_default();
         if folders.is_empty() {

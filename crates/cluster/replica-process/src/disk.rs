@@ -41,7 +41,7 @@ const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
-    /// Only if this process began with that empty, and until it has a seat.
+    /// Until that has a seat.
     second_chance: Option<SecondChance>,
     turns: CheckpointTurns,
     pub marker: MarkerFile,
@@ -96,8 +96,7 @@ impl Disk {
             );
         }
         import(folder, &mut store, &mut image, &mut mark)?;
-        let is_empty = mark.index == 0 && entries.is_empty();
-        let second_chance = if is_empty { SecondChance::watch(folder, options, wake)? } else { None };
+        let second_chance = SecondChance::watch(folder, options, wake)?;
         let logged = blobs_added(&entries).map_err(|damage| set_aside(folder, damage))?;
         let needed = BTreeSet::from_iter(image.blobs().chain(logged.iter().map(|(_, blob)| *blob)));
         let lost = lost_blobs(blobs, &needed)?;
@@ -352,7 +351,7 @@ impl Disk {
     /// With a primary that has a majority, a seat is on its way. A suspended service's recovery counts on the files
     /// where they are.
     fn check_second_chance(&mut self, service: &Service, replica: &TimedReplica) -> Result<()> {
-        self.second_chance.take_if(|_| replica.is_voter());
+        self.second_chance.take_if(|_| replica.has_seated_store());
         if self.second_chance.as_ref().is_some_and(SecondChance::has_come)
             && service.assignment.placement.standing.state == RecordState::Live
             && replica.status().primary.is_none()

@@ -8,7 +8,7 @@ use lab::dev::{Action, Machine, Target};
 
 use crate::disks::files;
 use crate::files::Log;
-use crate::harness::await_value;
+use crate::harness::{TestCluster, await_value};
 use crate::power::three_nodes;
 
 #[test]
@@ -58,16 +58,35 @@ fn stores_that_could_not_be_read_after_a_power_cut_are_used_once_they_can() {
 
 #[test]
 fn stores_with_a_page_that_could_not_be_read_for_long_are_used_once_it_can() {
-    outlast_an_unreadable_page([1, 2].map(Machine::Node));
+    outlast_an_unreadable_page([1, 2].map(Machine::Node), |_| {});
 }
 
 /// The first node leads the rally.
 #[test]
 fn stores_with_a_page_that_for_long_only_the_primary_could_read_are_used_once_they_can() {
-    outlast_an_unreadable_page([2, 3].map(Machine::Node));
+    outlast_an_unreadable_page([2, 3].map(Machine::Node), |_| {});
 }
 
-fn outlast_an_unreadable_page(victims: [Machine; 2]) {
+#[test]
+fn stores_that_were_set_aside_are_used_though_their_replicas_have_restarted_with_new_copies() {
+    let victims = [2, 3].map(Machine::Node);
+    outlast_an_unreadable_page(victims, |cluster| {
+        for node in victims {
+            let store = files(&cluster.lab.disk(node).join("replicas"), "").remove(0).join("store");
+            let saved = || image::store::read_if_sound(&store, hosting::damage::epoch_in);
+            let last = || saved().map(|it| it.entries.last().map_or(it.mark.index, |entry| entry.index)).ok();
+            await_value(last, |index| *index > Some(0));
+        }
+        let faults = victims.map(|node| fs::read(cluster.lab.disk_fault_file(node)).unwrap());
+        cluster.lab.fault(Action::Kill, &victims.map(Target::from)).unwrap();
+        for (node, fault) in victims.into_iter().zip(faults) {
+            fs::write(cluster.lab.disk_fault_file(node), fault).unwrap();
+        }
+        cluster.lab.fault(Action::Restart, &victims.map(Target::from)).unwrap();
+    });
+}
+
+fn outlast_an_unreadable_page(victims: [Machine; 2], meanwhile: impl FnOnce(&TestCluster)) {
     let cluster = three_nodes();
     let mut log = Log::start(&cluster, "--durability disk");
     // So little is written to the page file only for a checkpoint. A start then reads it.
@@ -93,6 +112,7 @@ fn outlast_an_unreadable_page(victims: [Machine; 2]) {
     cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
     await_value(|| stores.iter().all(|it| it.with_extension("damaged").exists()), |are_aside| *are_aside);
     cluster.await_state("log", State::Holding);
+    meanwhile(&cluster);
 
     victims.into_iter().for_each(|node| cluster.lab.set_disk_fault(node, None).unwrap());
     cluster.await_state("log", State::Protected);
