@@ -4,6 +4,7 @@ Area: Testing
 - **Problem.** The packaged command held benchmarks, campaigns and local clusters, and every operator's command asked whether it was in one.
 - **Choice.** Move them to `understudy-lab`, and let any cluster's folder name the network namespace from which it is reached.
 - **Result.** The package has none of them, and the commands are typed as before.
+- **Since 0.4** the package has `understudy-lab` and `understudy-lab-replica` again, as executables of their own. Without them the README's `dev up` failed for anyone who had no checkout. The command and the replica still link no test equipment. A second package was weighed, and would have been one more step before a first service.
 
 **Reaching a local cluster.** Its networks have no way in, so an operator's command must enter the clients' namespace. The options were weighed, not measured:
 

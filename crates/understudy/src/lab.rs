@@ -1,4 +1,4 @@
-//! Handing over to `understudy-lab`, which has the test equipment, and is not installed with the package.
+//! Handing over to `understudy-lab`, which has the test equipment, so that the daemons link none of it.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -18,5 +18,6 @@ pub struct Arguments {
 pub fn hand_over() -> Result<()> {
     let lab = std::env::current_exe()?.with_file_name("understudy-lab");
     let error = Command::new(&lab).args(std::env::args_os().skip(1)).exec();
-    Err(error).with_context(|| format!("can't run {}: `make build` makes it, in a checkout", lab.display()))
+    Err(error)
+        .with_context(|| format!("can't run {}: install the package, or the crate `lab` too", lab.display()))
 }

@@ -238,7 +238,7 @@ fn the_fault_policy_and_the_records_of_memory_do_no_io_and_read_no_clock() {
 
 /// Without its feature, `sabotage` is a function that returns `false`.
 #[test]
-fn the_packaged_executables_link_no_test_equipment() {
+fn the_command_and_the_replica_link_no_test_equipment() {
     let linked = linked_by("understudy");
     assert!(["node", "replica-process", "clap/derive"].iter().all(|name| linked.contains(*name)));
     let hooks = ["sabotage/sabotage", "sandbox/test-hooks", "state/rehearsal"].map(String::from);

@@ -1,4 +1,4 @@
-//! The replica process on a faulty disk, for local clusters. It is test equipment, and is not packaged. It is
+//! The replica process on a faulty disk, for local clusters. Only `node --disk-faults` runs it. It is
 //! built with `understudy-replica`, so that no test runs an older replica than the one that it means to.
 
 shortage::start_threads_safely!();

@@ -44,6 +44,7 @@ mod open_bugs;
 mod operating;
 mod outbound;
 mod oversize;
+mod packaged;
 mod power;
 mod programs;
 mod read_errors;

@@ -1,19 +1,15 @@
 //! The Debian package, as `make deb` builds it.
 
+mod built;
+#[path = "../documents/links.rs"]
+mod links;
 mod preinst;
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-const VERSION: &str = env!("CARGO_PKG_VERSION");
-
-fn output_of(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
+use built::{TOP, VERSION, output_of};
 
 /// The numbers in the changelog's headings, newest first.
 fn releases() -> Vec<String> {
@@ -46,14 +42,19 @@ fn plan_over(installed: &str, package: &Path) -> String {
 #[test]
 fn apt_installs_the_package_over_each_earlier_release() {
     let folder = tempfile::tempdir().unwrap();
-    let mut script = Command::new(format!("{TOP}/scripts/package"));
-    output_of(script.arg(env!("CARGO_BIN_EXE_understudy")).arg(folder.path()));
-    let package = folder.path().join(format!("understudy_{VERSION}_amd64.deb"));
+    let package = built::package_in(folder.path());
     let installs_over = |version: &str| plan_over(version, &package).contains("\nInst understudy ");
     for earlier in &releases()[1..] {
         assert!(installs_over(earlier), "{earlier}");
     }
     assert!(!installs_over(VERSION));
+}
+
+#[test]
+fn the_links_of_the_packaged_documents_lead_to_packaged_files() {
+    let root = built::unpacked();
+    let broken = links::broken_in(&root.path().join("usr/share/doc/understudy"));
+    assert!(broken.is_empty(), "have scripts/package bring these:\n{}", broken.join("\n"));
 }
 
 #[test]

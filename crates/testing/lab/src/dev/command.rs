@@ -56,7 +56,7 @@ enum Command {
         #[arg(long, value_name = "SIZE", value_parser = parse_node_memory)]
         node_memory: Option<u64>,
         /// Write straight to this machine's disk, so that `kill` loses no unsynced writes
-        // Runs the packaged replica; the gain in speed was not measured. Off because `kill` is then no true
+        // Runs the ordinary replica; the gain in speed was not measured. Off because `kill` is then no true
         // power cut. Turn it on to measure, or to try what is shipped. See journal/decisions/second-executable.md.
         #[arg(long)]
         plain_disks: bool,
