@@ -242,6 +242,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 ## Replication
 
 - [A recovery went ahead beside a majority that the gateways heard](asker-evicts-the-primary.md)
+- [Two backups each stood aside for the other, and no election ended](both-stand-aside.md)
 - [`--cpus` slowed the loading and copying of an image](cpu-limit-slows-loading.md)
 - [A rally waited for a pledge that could never come](crossed-rallies.md)
 - [A replica that began before its volume was mounted disowned that volume](empty-replica-disowns-its-disk.md)

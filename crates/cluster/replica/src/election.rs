@@ -209,7 +209,9 @@ impl Replica {
             self.election.early = self.trusted(now).map(|_| (now, from, term, last));
             return;
         }
-        let my_rank = self.own_rank();
+        // If their requests have crossed, only the order that both know may decide, or each stands aside for the other.
+        let has_asked = self.local.consensus.role() == RaftRole::PreCandidate;
+        let my_rank = if has_asked { self.rank(self.local.me()) } else { self.own_rank() };
         let last = if pre_vote && self.is_outrun(now, last) { last.max(self.last()) } else { last };
         let (answer_term, granted) = self.local.consensus.consider(from.id, pre_vote, term, last);
         self.shed_old_roles();

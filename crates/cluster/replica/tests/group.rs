@@ -562,6 +562,32 @@ fn a_reluctant_backup_wins_an_election_only_if_the_other_is_reluctant_too() {
 }
 
 #[test]
+fn reluctant_backups_whose_requests_cross_do_not_both_stand_aside() {
+    let mut failures = Vec::new();
+    for reluctant in [&[1][..], &[2], &[1, 2]] {
+        let spans = [0, 10, 25, 45, 70, 100];
+        for lateness in spans.into_iter().flat_map(|first| spans.map(|second| [0, first, second])) {
+            let mut group = Group::new(Durability::Disk);
+            let (term, began) = (group.replicas[0].status().term, group.now);
+            (group.cut_off[0], group.lateness) = (true, lateness.map(Duration::from_millis));
+            reluctant.iter().for_each(|it| group.replicas[*it].handle(group.now, Input::Reluctant(true)));
+            (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+            let winner = |group: &Group| {
+                group.replicas[1..].iter().map(Replica::status).find(|it| it.role == Role::Primary)
+            };
+            while winner(&group).is_none() && group.now < began + Duration::from_secs(60) {
+                group.wait(Duration::from_millis(10));
+            }
+            let (took, terms) = (group.now - began, group.replicas[1].status().term.0 - term.0);
+            if took >= Duration::from_millis(700) || terms != 1 {
+                failures.push(format!("{reluctant:?} {lateness:?}: {terms} terms in {took:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
 fn one_backup_with_doubts_deposes_nobody() {
     let mut group = Group::new(Durability::Disk);
     let term = group.replicas[0].status().term;
