@@ -102,6 +102,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Health](health.md)
 - [The replica's jail](jail.md)
 - [Which process is the program](main-process.md)
+- [A manual in four parts, and tests of it](manual.md)
 - [Moving by what clients feel](moving-by-waits.md)
 - [A machine moves in as it is](moving-in.md)
 - [The operator names what a release owns](named-releases.md)

@@ -17,4 +17,4 @@ Area: Operating and security
 | the lab's `impatient` | a test skips waits of 8 and 30 s | a short reboot then costs whole copies |
 | the simulator's `garble` | finds panics that a peer could cause | no promise can be checked meanwhile |
 | its `tries_markers` | shows that [the marker](keeping-the-vote.md) is needed | no other fault is played |
-| `UNDERSTUDY_UPDATE_DOCS` | a test rewrites the table of calls | the test would pass a stale table |
+| `UNDERSTUDY_UPDATE_DOCS` | tests rewrite the lists of calls and of commands | they would pass a stale list |
