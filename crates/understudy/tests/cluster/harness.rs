@@ -253,7 +253,8 @@ impl TestCluster {
     }
 
     fn show_logs(&self) {
-        let keep = folder_for_logs();
+        let site = self.lab.layout().site.map_or(String::new(), |site| format!("{site:?}"));
+        let keep = folder_for_logs().map(|folder| folder.join(&site));
         for machine in self.lab.layout().machines() {
             let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();
             if let Some(folder) = &keep {
@@ -263,7 +264,7 @@ impl TestCluster {
             if !matches!(machine, Machine::Etcd(_)) {
                 let lines: Vec<_> = log.lines().collect();
                 eprintln!(
-                    "--- {machine}\n{}",
+                    "--- {machine} {site}\n{}",
                     lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
                 );
             }

@@ -60,6 +60,7 @@ mod security;
 mod segments;
 mod shipped;
 mod shortages;
+mod sites;
 mod sizes;
 mod slow_machines;
 mod small_mtu;

@@ -56,12 +56,7 @@ impl Lab {
 
     /// Starts a machine that is off and unplugged.
     pub(super) fn boot(&self, switch: &Switch, machine: Machine) -> Result<()> {
-        self.start_daemon(&self.plug_in(switch, machine)?, machine)
-    }
-
-    fn plug_in(&self, switch: &Switch, machine: Machine) -> Result<Namespace> {
-        let is_capped = matches!(machine, Machine::Node(_) | Machine::Gateway(_));
-        switch.plug_in(machine, &self.layout().machines(), self.layout().link_mbit.filter(|_| is_capped))
+        self.start_daemon(&switch.plug_in(machine, self.layout())?, machine)
     }
 
     fn start_daemon(&self, network: &Namespace, machine: Machine) -> Result<()> {
@@ -81,7 +76,10 @@ impl Lab {
             }
             Machine::Gateway(_) => {
                 // A packet must leave when it is admitted, and not wait for ARP, or captures would mislead.
-                let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
+                let (clients, hardware) = (
+                    self.layout().address(Machine::Clients),
+                    self.layout().hardware_address(Machine::Clients),
+                );
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
                 daemon.args(["--threads", &self.layout().gateway_threads.to_string()]);
                 // Release 0.1 would refuse an option.
@@ -146,7 +144,7 @@ impl Lab {
 
     fn issue(&self, machine: Machine) -> Result<()> {
         let Some(role) = role(machine) else { return Ok(fs::create_dir_all(self.folder(machine))?) };
-        let mut config = MachineConfig::at(listener(machine));
+        let mut config = MachineConfig::at(self.listener(machine));
         if role == Role::Node {
             config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
             config.link_mbit = self.layout().link_mbit;
@@ -156,7 +154,7 @@ impl Lab {
             config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths);
         }
         if role == Role::Gateway {
-            config.clients = Some(vec![Ipv4Net::from(Machine::Clients.address())]);
+            config.clients = Some(vec![Ipv4Net::from(self.layout().address(Machine::Clients))]);
             config.unique_clients = Some(true);
         }
         self.home.issue(
@@ -198,7 +196,11 @@ impl Lab {
     }
 
     pub(super) fn listeners(&self, target: Target) -> Result<Vec<SocketAddr>> {
-        Ok(self.layout().resolve(target)?.into_iter().map(listener).collect())
+        Ok(self.layout().resolve(target)?.into_iter().map(|machine| self.listener(machine)).collect())
+    }
+
+    fn listener(&self, machine: Machine) -> SocketAddr {
+        SocketAddr::new(self.layout().address(machine).into(), role(machine).map_or(0, default_port))
     }
 }
 
@@ -223,10 +225,6 @@ fn role(machine: Machine) -> Option<Role> {
         Machine::Archive(_) => Some(Role::Archive),
         Machine::Clients => None,
     }
-}
-
-fn listener(machine: Machine) -> SocketAddr {
-    SocketAddr::new(machine.address().into(), role(machine).map_or(0, default_port))
 }
 
 pub(super) fn for_each_at_once(

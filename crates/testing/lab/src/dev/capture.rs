@@ -27,7 +27,8 @@ impl Lab {
 
     /// Records the headers of what clients send, and of the tunnels on the gateways' other side.
     pub fn capture_surroundings(&self, file: &Path) -> Result<Capture> {
-        let gateways = self.layout().resolve(Target::Gateways)?.into_iter().map(Machine::address);
+        let gateways =
+            self.layout().resolve(Target::Gateways)?.into_iter().map(|it| self.layout().address(it));
         let tunnels: String = gateways.map(|gateway| format!(" or (udp and host {gateway})")).collect();
         self.capture(file, HEADERS, &format!("dst net {DEFAULT_SERVICE_NETWORK}{tunnels}"))
     }

@@ -2,13 +2,15 @@
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use control::home::Home;
 use control::size::parse_node_memory;
 
 use super::unevenness::{Severity, Unevenness};
-use super::{Action, Lab, Layout, Machine, Target};
+use super::{Action, Lab, Layout, Machine, Site, Target};
 
 /// Run a whole cluster on this machine, and break it
 #[derive(clap::Args)]
@@ -60,6 +62,23 @@ enum Command {
         // power cut. Turn it on to measure, or to try what is shipped. See journal/decisions/second-executable.md.
         #[arg(long)]
         plain_disks: bool,
+        /// Make it one of two clusters that `dev link` can join
+        #[arg(long)]
+        site: Option<Site>,
+    },
+    /// Let the machines of this cluster and of the other site's reach each other, or cut them off
+    Link {
+        /// The other cluster's UNDERSTUDY_HOME
+        other: PathBuf,
+        /// How long a packet takes there and back
+        #[arg(long, default_value_t = 40, value_name = "MS", value_parser = clap::value_parser!(u32).range(..=60_000))]
+        round_trip: u32,
+        /// Drop all packets between them, until they are linked again
+        #[arg(long, conflicts_with = "round_trip")]
+        cut: bool,
+        /// Be the link's process
+        #[arg(long, hide = true)]
+        keep: bool,
     },
     /// Run a command where it can reach the services. `dev down` ends it
     Exec {
@@ -73,7 +92,7 @@ enum Command {
     Fault {
         action: Action,
         /// A node n1.., rack r1.., gateway g1.., etcd member e1.., control daemon c1.. or the archive a1; or all of a
-        /// kind: nodes, gateways, etcd, control. A rack includes every kind of machine in it
+        /// kind: nodes, gateways, etcd, control; or all. A rack includes every kind of machine in it
         #[arg(required = true)]
         targets: Vec<Target>,
         #[command(flatten)]
@@ -107,6 +126,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
             mtu,
             node_memory,
             plain_disks,
+            site,
         } => {
             let layout = Layout {
                 nodes,
@@ -114,6 +134,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
                 gateways,
                 gateway_threads,
                 archive: true,
+                site,
                 bgp,
                 blocks: !no_blocks,
                 link_mbit,
@@ -128,6 +149,14 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
                 home.path().display()
             );
             Ok(())
+        }
+        Command::Link { other, round_trip, cut, keep } => {
+            let (lab, other) = (Lab::open(home)?, Lab::open(&Home::new(other)?)?);
+            match (cut, keep) {
+                (true, _) => lab.cut_link(&other),
+                (_, true) => lab.keep_link(&other, round_trip),
+                _ => lab.link(&other, Duration::from_millis(round_trip.into())),
+            }
         }
         Command::Exec { on, command } => {
             let lab = Lab::open(home)?;

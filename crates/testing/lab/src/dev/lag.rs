@@ -21,7 +21,8 @@ use wire::packet::Headers;
 use super::namespace::Tool;
 use super::{Lab, Machine};
 
-const MTU: u16 = 1500;
+pub(super) const MTU: u16 = 1500;
+const ETHERNET_HEADER: usize = 14;
 const SEND_BUFFER: usize = 64 << 20;
 const LONGEST_SLEEP: Duration = Duration::from_millis(20);
 /// Such a socket sends whole IP packets.
@@ -44,8 +45,9 @@ pub struct Lagging {
 impl Lab {
     /// Holds back what `machine` sends to its `peers`.
     pub fn lag(&self, machine: Machine, peers: &[Machine], lag: Lag) -> Result<Lagging> {
-        let source = machine.address();
-        let route = |peer: Machine| format!("route add {} dev lag src {source}\n", peer.address());
+        let source = self.layout().address(machine);
+        let route =
+            |peer: Machine| format!("route add {} dev lag src {source}\n", self.layout().address(peer));
         let routes: String = peers.iter().copied().map(route).collect();
         let (device, socket) = self.network(machine)?.within(|| {
             let device = DeviceBuilder::new().name("lag").mtu(MTU).tx_queue_len(10_000).build_sync()?;
@@ -58,7 +60,11 @@ impl Lab {
             Ok((device, socket))
         })?;
         let (alive, watched) = mpsc::channel();
-        let thread = thread::spawn(move || relay(lag, &device, &socket, &watched));
+        let send = move |packet: &[u8]| {
+            let to = Headers::of(packet).map(|it| SocketAddrV4::new(*it.destination.ip(), 0));
+            to.map(|to| socket.send_to(packet, &to.into()));
+        };
+        let thread = thread::spawn(move || relay(lag, &device, send, &watched));
         Ok(Lagging { alive: Some(alive), thread: Some(thread) })
     }
 }
@@ -71,14 +77,10 @@ impl Drop for Lagging {
 }
 
 /// What can't be read or sent is lost, as on any link.
-fn relay(lag: Lag, device: &SyncDevice, socket: &Socket, alive: &mpsc::Receiver<()>) {
+pub(super) fn relay(lag: Lag, device: &SyncDevice, send: impl Fn(&[u8]), alive: &mpsc::Receiver<()>) {
     // A cable doesn't wait for a core. Without the right to this, it only lags more.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
-    let send = |packet: &[u8]| {
-        let to = SocketAddrV4::new(*Headers::of(packet)?.destination.ip(), 0);
-        socket.send_to(packet, &to.into()).ok()
-    };
-    let (mut waiting, mut buffer) = (BinaryHeap::new(), [0; MTU as usize]);
+    let (mut waiting, mut buffer) = (BinaryHeap::new(), [0; ETHERNET_HEADER + MTU as usize]);
     while alive.try_recv() == Err(TryRecvError::Empty) {
         while let Ok(length) = device.recv(&mut buffer) {
             for _ in 0..=u8::from(rand::random_ratio(lag.duplicate_percent.into(), 100)) {

@@ -27,6 +27,9 @@ pub struct Layout {
     // `--archive`. See journal/decisions/archive.md.
     #[serde(default)]
     pub archive: bool,
+    /// Which of two it is, if it may be [linked](super::Lab::link) to another cluster.
+    #[serde(default)]
+    pub site: Option<Site>,
     /// How many threads of each gateway forward.
     pub gateway_threads: u8,
     /// Whether the clients' router is BIRD, which the gateways announce themselves to, and not `understudy route`.
@@ -74,6 +77,14 @@ pub struct Layout {
     pub impatient: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Site {
+    /// Its machines are in 10.100.0.0/16, as a lone cluster's are
+    East,
+    /// They are in 10.101.0.0/16
+    West,
+}
+
 impl Default for Layout {
     fn default() -> Self {
         Self {
@@ -81,6 +92,7 @@ impl Default for Layout {
             racks: 3,
             gateways: 2,
             archive: false,
+            site: None,
             gateway_threads: 1,
             bgp: false,
             blocks: false,
@@ -121,6 +133,21 @@ impl Layout {
             .collect()
     }
 
+    pub fn address(&self, machine: Machine) -> Ipv4Addr {
+        Ipv4Addr::from_bits(machine.address().to_bits() + (u32::from(self.site == Some(Site::West)) << 16))
+    }
+
+    /// Two sites share one network.
+    pub(super) fn prefix_length(&self) -> u8 {
+        if self.site.is_some() { 15 } else { 16 }
+    }
+
+    /// Fixed, so that what its neighbours remember of a machine is still right after it restarts.
+    pub(super) fn hardware_address(&self, machine: Machine) -> String {
+        let ([.., high, low], site) = (machine.address().octets(), u8::from(self.site == Some(Site::West)));
+        format!("02:00:00:{site:02x}:{high:02x}:{low:02x}")
+    }
+
     /// Machines of each kind are dealt out over the racks: `n1`, `g1`, `e1` and `c1` are in `r1`.
     pub fn rack_of(&self, machine: Machine) -> Option<u16> {
         let (Machine::Node(number)
@@ -146,6 +173,7 @@ impl Layout {
             Target::Control => matches!(machine, Machine::Control(_)),
             Target::Nodes => matches!(machine, Machine::Node(_)),
             Target::Gateways => matches!(machine, Machine::Gateway(_)),
+            Target::All => true,
         });
         ensure!(
             !machines.is_empty(),
@@ -172,12 +200,11 @@ pub enum Machine {
 }
 
 impl Machine {
-    pub(super) const PREFIX_LENGTH: u8 = 16;
-
     pub fn of(node: NodeId) -> Result<Self> {
         node.as_str().parse().map_err(|_| anyhow!("nodes must be named n1, n2 and so on, and not {node}"))
     }
 
+    /// Unless it is at the site [`Site::West`].
     pub fn address(self) -> Ipv4Addr {
         let host = match self {
             Self::Clients => 1,
@@ -189,12 +216,6 @@ impl Machine {
         };
         let [high, low] = host.to_be_bytes();
         Ipv4Addr::new(10, 100, high, low)
-    }
-
-    /// Fixed, so that what its neighbours remember of a machine is still right after it restarts.
-    pub(super) fn hardware_address(self) -> String {
-        let [.., high, low] = self.address().octets();
-        format!("02:00:00:00:{high:02x}:{low:02x}")
     }
 }
 
@@ -246,6 +267,8 @@ pub enum Target {
     Control,
     Nodes,
     Gateways,
+    /// Every machine but the clients'.
+    All,
 }
 
 impl From<Machine> for Target {
@@ -271,9 +294,10 @@ impl FromStr for Target {
             _ if text == "control" => Self::Control,
             _ if text == "nodes" => Self::Nodes,
             _ if text == "gateways" => Self::Gateways,
+            _ if text == "all" => Self::All,
             _ => anyhow::bail!(
                 "name a node (n1), rack (r1), gateway (g1), etcd member (e1), control daemon (c1) or the archive (a1), \
-                 or all of a kind: etcd, control, nodes, gateways"
+                 all of a kind (etcd, control, nodes, gateways), or all"
             ),
         })
     }

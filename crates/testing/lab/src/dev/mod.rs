@@ -19,6 +19,7 @@ mod faults;
 mod gateway_faults;
 mod lag;
 mod layout;
+mod link;
 mod namespace;
 mod oddity;
 mod preload;
@@ -42,7 +43,7 @@ use control::home::{Home, replace_file};
 pub use faults::{Action, DiskFault};
 pub use gateway_faults::GatewayFault;
 pub use lag::{Lag, Lagging};
-pub use layout::{Layout, Machine, Target};
+pub use layout::{Layout, Machine, Site, Target};
 pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
@@ -169,7 +170,8 @@ impl Lab {
         let (cluster, credentials) = (self.home.cluster()?, daemon.credentials(wire::Role::Control)?);
         let ask = async { Ok(control::etcd_leader(&cluster, &credentials).await) };
         let leader = self.network(Machine::Clients)?.block_on(ask)?;
-        let is_leader = |machine: &Machine| leader.is_some_and(|leader| leader.ip() == machine.address());
+        let is_leader =
+            |machine: &Machine| leader.is_some_and(|leader| leader.ip() == self.layout().address(*machine));
         self.layout().machines().into_iter().find(is_leader).context("etcd has no leader")
     }
 

@@ -67,8 +67,9 @@ impl Lab {
     }
 
     pub(super) fn announce(&self, gateway: Machine) -> Result<()> {
-        let (mut announce, peer) = (Command::new(&self.settings.program), Machine::Clients.address());
-        announce.arg("announce").arg(gateway.address().to_string());
+        let (mut announce, peer) =
+            (Command::new(&self.settings.program), self.layout().address(Machine::Clients));
+        announce.arg("announce").arg(self.layout().address(gateway).to_string());
         announce.args([format!("--as={GATEWAYS_AS}"), format!("--peer={peer},{ROUTERS_AS}")]);
         fs::create_dir_all(self.markers(gateway))?;
         self.spawn(gateway, announce.env("TMPDIR", self.markers(gateway)))
@@ -81,13 +82,13 @@ impl Lab {
         };
         let route = String::from_utf8(self.network(Machine::Clients)?.within(show)?.stdout)?;
         let mut gateways = self.layout().resolve(Target::Gateways)?;
-        gateways.retain(|gateway| route.contains(&format!("via {} ", gateway.address())));
+        gateways.retain(|gateway| route.contains(&format!("via {} ", self.layout().address(*gateway))));
         Ok(gateways)
     }
 
     /// What a gateway tells routers, if it answers.
     pub fn rank_of(&self, gateway: Machine) -> Result<Option<Rank>> {
-        let check = SocketAddrV4::new(gateway.address(), default_port(Role::Gateway) + 1);
+        let check = SocketAddrV4::new(self.layout().address(gateway), default_port(Role::Gateway) + 1);
         self.network(Machine::Clients)?.within(|| Ok(routing::ask(&[check])?[0]))
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use control::home::DEFAULT_SERVICE_NETWORK;
 use serde::{Deserialize, Serialize};
 
-use super::layout::Machine;
+use super::layout::{Layout, Machine};
 use super::namespace::{Namespace, Tool};
 
 /// IPv6 would only have every machine announce itself to every other.
@@ -27,12 +27,7 @@ impl Switch {
     }
 
     /// Makes a fresh namespace for `machine`, as a boot would, and cables it to a port of the same name.
-    pub fn plug_in(
-        &self,
-        machine: Machine,
-        neighbours: &[Machine],
-        link_mbit: Option<u32>,
-    ) -> Result<Namespace> {
+    pub fn plug_in(&self, machine: Machine, layout: &Layout) -> Result<Namespace> {
         let namespace = Namespace::create()?;
         namespace.tune(&[NO_IPV6, ("ipv4/conf/all/rp_filter", "0"), ("ipv4/conf/default/rp_filter", "0")])?;
         if matches!(machine, Machine::Gateway(_)) {
@@ -41,14 +36,18 @@ impl Switch {
             namespace.run(Tool::Ip, &format!("route add blackhole {DEFAULT_SERVICE_NETWORK} metric 1000"))?;
             namespace.tune(&[("ipv4/ip_forward", "1"), ("ipv4/ip_early_demux", "0")])?;
         }
-        let (hardware, peer) = (machine.hardware_address(), namespace.path());
+        let (hardware, peer) = (layout.hardware_address(machine), namespace.path());
         // What is sent to a dead machine must not be copied to every port, which in a large cluster would take
         // most of the host. So nobody asks for addresses, and nodes, which always speak first, get no floods.
         let flood = if matches!(machine, Machine::Node(_)) { "off" } else { "on" };
         let know = |it: &Machine| {
-            format!("neighbour replace {} lladdr {} dev eth0\n", it.address(), it.hardware_address())
+            format!(
+                "neighbour replace {} lladdr {} dev eth0\n",
+                layout.address(*it),
+                layout.hardware_address(*it)
+            )
         };
-        let known: String = neighbours.iter().filter(|it| **it != machine).map(know).collect();
+        let known: String = layout.machines().iter().filter(|it| **it != machine).map(know).collect();
         self.0.run(
             Tool::Ip,
             &format!(
@@ -56,11 +55,13 @@ impl Switch {
                  link set {machine} type bridge_slave flood {flood}"
             ),
         )?;
-        let (address, length) = (machine.address(), Machine::PREFIX_LENGTH);
+        let (address, length) = (layout.address(machine), layout.prefix_length());
         namespace.run(
             Tool::Ip,
             &format!("link set lo up\naddress add {address}/{length} dev eth0\nlink set eth0 up\n{known}"),
         )?;
+        let link_mbit =
+            layout.link_mbit.filter(|_| matches!(machine, Machine::Node(_) | Machine::Gateway(_)));
         link_mbit.into_iter().try_for_each(|mbit| self.cap(machine, &namespace, mbit))?;
         Ok(namespace)
     }

@@ -3,16 +3,17 @@
 //! Each is a process of its own, so it outlives the command. It ends with `heal`, or with the machine's power.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::cgroup::{Cgroup, allow_missing};
-use super::{Lab, Lag, Machine, settings_file};
+use super::{Lab, Lag, Machine, Namespace, settings_file};
 
 /// A slow machine stands still for a part of each such span, as when its host runs others.
 pub const SLOWNESS_PERIOD: Duration = Duration::from_millis(20);
@@ -52,24 +53,35 @@ impl Unevenness {
     }
 }
 
+/// Returns once it has made the file `ready`.
+pub(super) fn start_keeper(
+    keeper: &Command,
+    (network, cgroup): (&Namespace, &Cgroup),
+    ready: &Path,
+    log: &Path,
+) -> Result<()> {
+    allow_missing(fs::remove_file(ready))?;
+    network.within(|| cgroup.spawn(keeper, log))?;
+    let deadline = Instant::now() + START_PATIENCE;
+    while !ready.exists() {
+        let may_yet = cgroup.is_populated() && Instant::now() < deadline;
+        ensure!(may_yet, "its process did not start: see {}", log.display());
+        thread::sleep(Duration::from_millis(2));
+    }
+    Ok(())
+}
+
 impl Lab {
     /// Replaces an earlier fault of the same kind. The caller holds the lock.
     pub(super) fn make_uneven(&self, machine: Machine, how: Unevenness, severity: Severity) -> Result<()> {
         let (network, ready) = (self.network(machine)?, self.folder(machine).join(how.name()));
         self.cgroup_of(machine, how).destroy()?;
-        allow_missing(fs::remove_file(&ready))?;
         let Severity { share, by, jitter, repeat } = severity;
         let mut keeper = Command::new(self.settings.program.with_file_name("understudy-lab"));
         keeper.arg("--home").arg(self.home.path()).args(["dev", "keep", &how.name(), &machine.to_string()]);
         keeper.args(format!("--share={share} --by={by} --jitter={jitter} --repeat={repeat}").split(' '));
-        network.within(|| self.cgroup_of(machine, how).spawn(&keeper, &self.log(machine)))?;
-        let deadline = Instant::now() + START_PATIENCE;
-        while !ready.exists() {
-            let may_yet = self.cgroup_of(machine, how).is_populated() && Instant::now() < deadline;
-            ensure!(may_yet, "can't {} {machine}: see {}", how.name(), self.log(machine).display());
-            thread::sleep(Duration::from_millis(2));
-        }
-        Ok(())
+        start_keeper(&keeper, (&network, &self.cgroup_of(machine, how)), &ready, &self.log(machine))
+            .with_context(|| format!("can't {} {machine}", how.name()))
     }
 
     /// The caller holds the lock, so no machine is left standing still.
