@@ -90,6 +90,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--replicas", Some((spec.replicas as usize).to_string())),
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),
+        ("--standby", spec.standby.map(|site| site.to_string())),
         ("--stdin", program.stdin.map(|it| it.to_string())),
         ("--stop-cmd", spec.stop_command.clone()),
         ("--stop-signal", Some(program.signal_to_stop().to_string())),

@@ -168,8 +168,8 @@ async fn start_copy(
     ensure!(!is_taken, "{copy} exists: give --as another name");
     let mut import = Import { name: copy, ..source.fetch(cluster, name, time.into(), blobs).await? };
     let spec = &mut import.header.spec;
-    (spec.connect_to, spec.labels, spec.archive) =
-        (vec!["none".parse().expect("it is one")], Labels::default(), None);
+    (spec.connect_to, spec.labels, spec.archive, spec.standby) =
+        (vec!["none".parse().expect("it is one")], Labels::default(), None, None);
     crate::export::start(cluster, import, refresh_system, blobs).await?;
     println!("It is {name} as of {}, and can connect to nothing.", Time::from(time));
     Ok(())

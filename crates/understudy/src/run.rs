@@ -67,7 +67,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "stop_cmd", "secret", "reload"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "standby", "stop_cmd", "secret", "reload"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -100,6 +100,11 @@ pub struct Policies {
     // peak. Turn it on for any service whose state is in its memory. See journal/decisions/archive.md.
     #[arg(long, value_name = "DURATION", value_parser = parse_archive)]
     archive: Option<Duration>,
+    /// Have this other cluster keep a copy, at most 10 s old, for `takeover`; or none [default: none]
+    // Lets it outlive its site. Off because it needs a second cluster, and 0.4 MB/s of the link to that at peak. Turn it
+    // on once `site add` has been run at both. See journal/decisions/standby-site.md.
+    #[arg(long, value_name = "SITE")]
+    standby: Option<model::SiteName>,
     /// Run this line of shell at each stop, restart and update, before the stop signal; or none [default: none]
     #[arg(long, value_name = "COMMAND", value_parser = parse_stop_command)]
     stop_cmd: Option<String>,
@@ -123,6 +128,7 @@ impl Policies {
         spec.is_job = self.job.unwrap_or(spec.is_job);
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
         spec.archive = self.archive.or(spec.archive).filter(|it| !it.is_zero());
+        spec.standby = self.standby.or(spec.standby).filter(|it| it.as_str() != "none");
         spec.stop_command = self.stop_cmd.clone().or(spec.stop_command.take()).filter(|it| it != "none");
         spec.reload = self.reload.or(spec.reload).filter(|it| *it != 0);
         if !self.connect_to.is_empty() {

@@ -132,6 +132,7 @@ fn words(
         is_job,
         named_paths,
         archive,
+        standby,
         stop_command,
         reload,
     } = spec;
@@ -147,6 +148,7 @@ fn words(
     line.add("reserve", unusual(service.reserve).map(size));
     line.add("cpus", millicores.map(|it| f64::from(it) / 1000.0));
     line.add("archive", archive.map(length));
+    line.add("standby", standby);
     line.add("connect-to", connect_to);
     line.add(if matches!(check, Some(Check::Shell(_))) { "health-cmd" } else { "health" }, check);
     line.add("health-interval", interval.map(length));

@@ -157,7 +157,7 @@ impl History {
         let new_needs = point.needs.as_deref().map(serde_json::from_slice::<Needs>).transpose()?;
         let asked = new_needs
             .as_ref()
-            .map_or(tip.map(|it| it.asked), |it| it.spec.archive)
+            .map_or(tip.map(|it| it.asked), |it| it.spec.history_kept())
             .context("the point has no --archive")?;
         // After a clock has been set back, the newest point must not pass for the oldest.
         let time =

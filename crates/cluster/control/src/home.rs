@@ -32,7 +32,7 @@ pub fn default_port(role: Role) -> u16 {
         Role::Node => 7400,
         Role::Gateway => 7410,
         Role::Archive => 7430,
-        Role::Control | Role::Admin | Role::Monitor | Role::Viewer => 7420,
+        Role::Control | Role::Admin | Role::Monitor | Role::Viewer | Role::Site => 7420,
     }
 }
 

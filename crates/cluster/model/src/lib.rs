@@ -27,7 +27,7 @@ pub use destination::Destination;
 pub use health::{Check, Condition, HealthOptions, Schedule};
 pub use identity::{MacAddress, MachineIdentity};
 pub use labels::Labels;
-pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
+pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, SiteName, Term};
 pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{

@@ -137,6 +137,8 @@ names! {
     pub struct RealmName;
     /// What people call a service, such as `kv`.
     pub struct ServiceName;
+    /// What one cluster calls another, such as `west`.
+    pub struct SiteName;
 }
 
 #[cfg(test)]

@@ -8,6 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
+/// Unless the service has `--archive`.
+const KEPT_AT_A_STANDBY: Duration = Duration::from_secs(3600);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServiceSpec {
     pub program: ProgramSpec,
@@ -39,6 +42,9 @@ pub struct ServiceSpec {
     /// How much of its history archives keep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Duration>,
+    /// The other cluster whose archive keeps a copy, to take it over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<crate::SiteName>,
     /// A line of shell, which the stop signal waits for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_command: Option<String>,
@@ -69,6 +75,7 @@ impl ServiceSpec {
             ("--release", !release.is_empty()),
             ("--keep", !keep.is_empty()),
             ("--archive", self.archive.is_some()),
+            ("--standby", self.standby.is_some()),
             ("--stdin", self.program.stdin.is_some()),
             ("--stop-cmd", self.stop_command.is_some()),
             ("--staged", self.program.is_staged),
@@ -77,6 +84,11 @@ impl ServiceSpec {
             ("--sysctl beyond those of release 0.3", self.program.identity.has_new_setting()),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
+    }
+
+    /// How much of its history is kept by whoever takes its points, if anyone may.
+    pub fn history_kept(&self) -> Option<Duration> {
+        self.archive.or(self.standby.map(|_| KEPT_AT_A_STANDBY))
     }
 
     /// Whether it asks for something of which an earlier state version has no record.

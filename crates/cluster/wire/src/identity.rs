@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use model::{BadName, GatewayId, Label, NodeId};
+use model::{BadName, GatewayId, Label, NodeId, SiteName};
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,12 @@ pub enum Role {
     Viewer,
     /// May read the state of each service that has `--archive`, and change nothing.
     Archive,
+    /// Another cluster's archive. It may read the state of each service whose `--standby` names it, and tell of takeovers.
+    Site,
 }
 
 impl Role {
-    pub const ALL: [Role; 8] = [
+    pub const ALL: [Role; 9] = [
         Role::Node,
         Role::Gateway,
         Role::Control,
@@ -35,6 +37,7 @@ impl Role {
         Role::Monitor,
         Role::Viewer,
         Role::Archive,
+        Role::Site,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -47,11 +50,12 @@ impl Role {
             Role::Monitor => "monitor",
             Role::Viewer => "viewer",
             Role::Archive => "archive",
+            Role::Site => "site",
         }
     }
 
     pub fn is_daemon(self) -> bool {
-        !matches!(self, Role::Admin | Role::Monitor | Role::Viewer)
+        !matches!(self, Role::Admin | Role::Monitor | Role::Viewer | Role::Site)
     }
 
     /// Control daemons and etcd members can rewrite the list of the revoked, so it can't hold them back.
@@ -117,6 +121,10 @@ impl Identity {
         (self.role == Role::Gateway).then_some(GatewayId(self.name))
     }
 
+    pub fn site(&self) -> Option<SiteName> {
+        (self.role == Role::Site).then_some(SiteName(self.name))
+    }
+
     pub fn dns_name(&self) -> String {
         format!("{}.{}", self.name(), self.role.dns_name())
     }
@@ -140,6 +148,12 @@ impl From<NodeId> for Identity {
 impl From<GatewayId> for Identity {
     fn from(gateway: GatewayId) -> Self {
         Self { role: Role::Gateway, name: gateway.0 }
+    }
+}
+
+impl From<SiteName> for Identity {
+    fn from(site: SiteName) -> Self {
+        Self { role: Role::Site, name: site.0 }
     }
 }
 

@@ -84,6 +84,7 @@ fn service_of(record: &Record) -> Service {
         connect_to: Vec::new(),
         labels: Default::default(),
         archive: None,
+        standby: None,
         cpu: Default::default(),
         asked_cpu: None,
         started: true,

@@ -126,6 +126,7 @@ fn place(
             connect_to: contents.connect_to.clone(),
             labels: contents.labels.clone(),
             archive: contents.archive,
+            standby: contents.standby,
             cpu,
             asked_cpu: contents.program.cpu_features.clone(),
             started: false,

@@ -31,11 +31,17 @@ pub(super) fn follow(before: &Service, old: Option<&ServiceSpec>, change: &Chang
     let current = service.history.probation.as_mut().filter(|it| it.spec == before.spec);
     match (change, current) {
         (Change::Update { probation: Some(new), .. }, _) => service.history.probation = Some(new.clone()),
-        // A new label mends nothing, and nor does a path that is named, or an archive.
+        // A new label mends nothing, and nor does a path that is named, an archive or a standby.
         (Change::Update { spec, .. }, Some(current))
             if old.is_some_and(|old| {
                 let (labels, named_paths) = (old.labels.clone(), old.named_paths.clone());
-                *old == ServiceSpec { labels, named_paths, archive: old.archive, ..(**spec).clone() }
+                *old == ServiceSpec {
+                    labels,
+                    named_paths,
+                    archive: old.archive,
+                    standby: old.standby,
+                    ..(**spec).clone()
+                }
             }) =>
         {
             current.spec = service.spec.clone();

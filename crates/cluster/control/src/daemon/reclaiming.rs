@@ -220,7 +220,7 @@ fn later_of(
         service.history.note_limits(&spec);
         service.connect_to.clone_from(&spec.connect_to);
         service.labels.clone_from(&spec.labels);
-        service.archive = spec.archive;
+        (service.archive, service.standby) = (spec.archive, spec.standby);
         changes.put_spec(&service.spec, &spec).map_err(Failure::refused)?;
     }
     if service.placement.generation <= held.placement.generation {

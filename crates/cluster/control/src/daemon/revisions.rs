@@ -109,7 +109,7 @@ fn apply(
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.labels.clone_from(&spec.labels);
-            service.archive = spec.archive;
+            (service.archive, service.standby) = (spec.archive, spec.standby);
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
             let is_resized = before.placement.members.replicas() != spec.replicas;
             if is_resized {

@@ -30,6 +30,9 @@ pub struct Service {
     /// As in its spec, which archives may not read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<std::time::Duration>,
+    /// The same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<model::SiteName>,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
     /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.

@@ -111,7 +111,7 @@ impl Front {
                 Err(error) => Err(error),
             },
             Role::Node | Role::Gateway => relay::serve(self.clone(), holder, from, stream).await,
-            Role::Admin | Role::Monitor | Role::Viewer | Role::Archive => {
+            Role::Admin | Role::Monitor | Role::Viewer | Role::Archive | Role::Site => {
                 bail!("{holder} has no business with etcd")
             }
         };

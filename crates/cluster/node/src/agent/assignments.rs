@@ -189,6 +189,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         connect_to: assignment.spec.connect_to,
         labels: assignment.spec.labels,
         archive: None,
+        standby: None,
         cpu: Default::default(),
         asked_cpu: None,
         started: placement.generation > 1,

@@ -109,6 +109,7 @@ impl World {
                     connect_to: Vec::new(),
                     labels: Default::default(),
                     archive: None,
+                    standby: None,
                     cpu,
                     asked_cpu: None,
                     started: false,
