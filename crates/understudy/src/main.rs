@@ -47,6 +47,7 @@ mod references;
 mod reloads;
 mod renew;
 mod restore;
+mod resume;
 mod retention;
 mod revoke;
 mod rewind;
@@ -147,6 +148,7 @@ enum Command {
     Backup(backup::Arguments),
     Restore(restore::Arguments),
     Recover(recover::Arguments),
+    Resume(resume::Arguments),
     Reclaim(reclaim::Arguments),
     Nodes(nodes::Arguments),
     Gateways(gateways::Arguments),
@@ -250,6 +252,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Update(arguments) => update::main(&home()?, arguments),
         Command::Rm(arguments) => rm::main(&home()?, arguments),
         Command::Recover(arguments) => recover::main(&home()?, arguments),
+        Command::Resume(arguments) => resume::main(&home()?, arguments),
         Command::Reclaim(arguments) => reclaim::main(&home()?, arguments),
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),

@@ -29,6 +29,7 @@ mod shared;
 #[cfg(test)]
 mod tests;
 mod timeline;
+pub mod titles;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

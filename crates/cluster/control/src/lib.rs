@@ -12,7 +12,7 @@
 //!
 //! - the data: [`health`] and [`fleet`]
 //! - pure functions of it: [`placement`], [`status`], [`events`] and [`overview`]
-//! - what is said: [`api`] to control daemons, [`agent`] to nodes, [`archiving`] by archives, and [`tokens`] to new machines
+//! - what is said: [`api`] to control daemons, [`agent`] to nodes, [`archiving`] and [`titles`] by archives, and [`tokens`] to new machines
 //! - the ways to say it: [`https`], and to etcd [`store`], [`reporting`] and [`membership`]
 
 #![forbid(unsafe_code)]
@@ -46,6 +46,7 @@ pub mod size;
 pub mod status;
 pub mod store;
 pub mod time;
+pub mod titles;
 pub mod tokens;
 pub mod usages;
 pub mod versions;

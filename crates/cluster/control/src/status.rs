@@ -26,6 +26,12 @@ pub struct ServiceStatus {
     /// Whether it has no route, and runs no program, until it is started.
     #[serde(default)]
     pub staged: bool,
+    /// Whether its standby site has it now, so that it is suspended here.
+    #[serde(default)]
+    pub taken_over: bool,
+    /// Whether it holds until its standby site says that it is not taken over.
+    #[serde(default)]
+    pub awaits_standby: bool,
     #[serde(default)]
     pub health: ProgramHealth,
     /// Why it is not healthy, in words that follow its name.
@@ -247,7 +253,8 @@ impl ServiceStatus {
             );
         }
         reasons.extend(health.refused_files().map(str::to_owned));
-        if service.is_staged() {
+        reasons.splice(..0, fleet.title_trouble(service));
+        if service.is_staged() && !service.is_withdrawn {
             reasons.push(match fleet.announcers.get(&service.id) {
                 Some(gateways) => format!("staged, though {} may still announce it", gateways.join(" and ")),
                 None => "staged".to_owned(),
@@ -266,7 +273,9 @@ impl ServiceStatus {
         }
         let (program_health, health_reason) = ProgramHealth::of(&health, service);
         Self {
-            staged: service.is_staged(),
+            staged: service.is_staged() && !service.is_withdrawn,
+            taken_over: fleet.is_heard_to_be_taken(service),
+            awaits_standby: fleet.awaits_standby(service),
             health: program_health,
             health_reason,
             reachable,

@@ -118,6 +118,7 @@ pub enum Order {
     Reluctant(bool),
     /// Comes with the file of its [board](crate::board).
     Board,
+    Clearance(model::Clearance),
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
@@ -159,6 +160,8 @@ pub enum Notice {
     NeedFirstFiles,
     /// A primary has posted on its board that its clients wait, or that they no longer do.
     Waiting(bool),
+    /// As a peer has it. Or the replica has become the primary of a service with no standby.
+    Clearance(model::Clearance),
 }
 
 /// The primary of that term was still serving at that time, though it had cut no epoch lately.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 
-use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Signature, Standing};
+use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Signature, SiteName, Standing};
 
 /// An order to host a replica of a service.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,19 @@ pub struct Assignment {
     pub placement: Placement,
     #[serde(default)]
     pub intent: Intent,
+    /// A standby that the spec no longer names, until that has promised to take nothing over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_standby: Option<SiteName>,
+    /// Whether this node has heard that the standby has taken the service over. Only the node sets it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_taken: bool,
+}
+
+impl Assignment {
+    /// The site that may take the service over.
+    pub fn bond(&self) -> Option<SiteName> {
+        self.spec.standby.or(self.former_standby)
+    }
 }
 
 /// What the operator wants of the program, besides its spec. The primary brings that about.

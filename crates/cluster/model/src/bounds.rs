@@ -142,6 +142,7 @@ impl Bounded for Report {
             has_left: _,
             is_empty: _,
             stopped: _,
+            standby_hold: _,
             forked: _,
             changing: _,
             disk_warnings: _,

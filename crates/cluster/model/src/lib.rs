@@ -5,6 +5,7 @@
 
 mod assignment;
 pub mod bounds;
+mod clearance;
 mod destination;
 mod health;
 mod identity;
@@ -23,6 +24,7 @@ mod trust;
 mod waits;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
+pub use clearance::{Clearance, StandbyHold};
 pub use destination::Destination;
 pub use health::{Check, Condition, HealthOptions, Schedule};
 pub use identity::{MacAddress, MachineIdentity};

@@ -49,6 +49,8 @@ pub struct Report {
     /// Set while its record is suspended, once every lease that it has backed has run out.
     #[serde(default)]
     pub stopped: Option<Stopped>,
+    #[serde(default)]
+    pub standby_hold: Option<crate::StandbyHold>,
     /// Whether its copy has epochs that the service went on without. Only an operator gives those up.
     #[serde(default)]
     pub forked: bool,

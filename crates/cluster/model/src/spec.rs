@@ -93,7 +93,7 @@ impl ServiceSpec {
 
     /// Whether it asks for something of which an earlier state version has no record.
     pub fn needs_state_4(&self) -> bool {
-        self.stop_command.is_some() || self.program.is_staged
+        self.stop_command.is_some() || self.program.is_staged || self.standby.is_some()
     }
 
     /// For the update that brings the program's files.

@@ -85,6 +85,8 @@ fn service_of(record: &Record) -> Service {
         labels: Default::default(),
         archive: None,
         standby: None,
+        former_standby: None,
+        is_withdrawn: false,
         cpu: Default::default(),
         asked_cpu: None,
         started: true,

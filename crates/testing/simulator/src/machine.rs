@@ -219,6 +219,8 @@ impl World {
             primary: None,
             unsettled: VecDeque::new(),
             assignment: Assignment {
+                former_standby: None,
+                is_taken: false,
                 service: self.service,
                 name,
                 address,

@@ -27,6 +27,7 @@ mod secrets;
 mod specs;
 mod staging;
 mod survey;
+mod titles;
 mod trees;
 mod waits;
 

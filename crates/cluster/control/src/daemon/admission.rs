@@ -77,6 +77,7 @@ fn place(
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
+        let former_standby = fleet.rebind(*name, old, contents.standby).map_err(Failure::Refused)?;
         if contents.program.is_staged {
             fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
             api.parts.borrow().with_gateways(&fleet.gateways).require_staging(*name)?;
@@ -127,6 +128,8 @@ fn place(
             labels: contents.labels.clone(),
             archive: contents.archive,
             standby: contents.standby,
+            former_standby,
+            is_withdrawn: false,
             cpu,
             asked_cpu: contents.program.cpu_features.clone(),
             started: false,

@@ -192,6 +192,10 @@ impl Changes {
         self.step(vec![maintenance.map_or_else(|| store::delete(&key), |it| store::put(&key, &it))]);
     }
 
+    pub fn put_taken(&mut self, site: model::SiteName, names: &BTreeSet<wire::ServiceName>) {
+        self.step(vec![store::put(&keys::TAKEN.key(site), names)]);
+    }
+
     pub fn set_network(&mut self, network: ipnet::Ipv4Net, is_there: bool) {
         let key = keys::NETWORKS.key(network);
         self.step(vec![if is_there { store::put(&key, &()) } else { store::delete(&key) }]);

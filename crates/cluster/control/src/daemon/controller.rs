@@ -78,6 +78,9 @@ fn decide(
         ended.into_iter().for_each(|service| changes.remove_service(fleet, service));
         return Vec::new();
     }
+    if super::titles::review(mirror, own, changes) {
+        return Vec::new();
+    }
     attempts.observe(fleet);
     lookout.observe(fleet);
     found_and_recover(mirror, attempts, lookout, changes);

@@ -51,6 +51,7 @@ impl Mirror {
         change.apply(keys::MAINTENANCE.0, &mut fleet.maintained)?;
         change.apply(keys::VACATED.0, &mut self.vacated)?;
         change.apply(keys::ARCHIVES.0, &mut fleet.archives)?;
+        change.apply(keys::TAKEN.0, &mut fleet.taken)?;
         change.apply(keys::BACKUPS.0, &mut self.backups)?;
         change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {

@@ -221,10 +221,11 @@ fn later_of(
         service.connect_to.clone_from(&spec.connect_to);
         service.labels.clone_from(&spec.labels);
         (service.archive, service.standby) = (spec.archive, spec.standby);
+        service.former_standby = held.former_standby;
         changes.put_spec(&service.spec, &spec).map_err(Failure::refused)?;
     }
     if service.placement.generation <= held.placement.generation {
-        service.placement = held.placement;
+        (service.placement, service.is_withdrawn) = (held.placement, held.is_withdrawn);
     }
     service.started |= held.started;
     Ok(service)

@@ -37,6 +37,7 @@ pub async fn order(
             return mirror.require_removed(id).map_err(Failure::refused);
         };
         fleet.require_undisputed(service).map_err(Failure::refused)?;
+        fleet.require_untaken(service).map_err(Failure::Refused)?;
         let mut service = match (service.state(), serving) {
             (RecordState::Live, Some((gateway, _))) => {
                 return Err(Failure::Refused(format!(

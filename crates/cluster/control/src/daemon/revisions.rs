@@ -71,6 +71,9 @@ fn apply(
     } else if before.intent.revision != revision.after && !is_removal {
         return Err(Failure::Refused(format!("{name} has just been changed by another command: try again")));
     }
+    if !is_removal {
+        fleet.require_untaken(before).map_err(Failure::Refused)?;
+    }
     let was_staged = before.is_staged() || current.is_some_and(|it| it.program.is_staged);
     match revision.change {
         Change::Stage if !before.is_idle() => {
@@ -110,6 +113,8 @@ fn apply(
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.labels.clone_from(&spec.labels);
             (service.archive, service.standby) = (spec.archive, spec.standby);
+            service.former_standby =
+                fleet.rebind(name, Some(before), spec.standby).map_err(Failure::Refused)?;
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
             let is_resized = before.placement.members.replicas() != spec.replicas;
             if is_resized {

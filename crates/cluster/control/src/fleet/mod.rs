@@ -7,6 +7,7 @@ mod node;
 pub mod parts;
 mod probation;
 mod service;
+mod titles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -37,6 +38,9 @@ pub struct Fleet {
     pub gateways: BTreeMap<GatewayId, SocketAddr>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub archives: BTreeMap<String, archives::Archive>,
+    /// The names that each standby site has taken over, as it has last said.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub taken: BTreeMap<model::SiteName, BTreeSet<ServiceName>>,
     pub services: BTreeMap<ServiceId, Service>,
     /// Of the nodes that are alive. A node's reports vanish with its lease.
     pub reports: BTreeMap<NodeId, Reports>,
@@ -192,6 +196,7 @@ impl Fleet {
             maintained: self.maintained.clone(),
             gateways: self.gateways.clone(),
             archives: self.archives.clone(),
+            taken: self.taken.clone(),
             reports: self.reports.iter().map(narrow).collect(),
             services,
             ahead,

@@ -33,6 +33,12 @@ pub struct Service {
     /// The same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<model::SiteName>,
+    /// See [`model::Assignment::former_standby`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_standby: Option<model::SiteName>,
+    /// Whether its record is staged, though its spec is not, since its standby has taken it over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
     /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.

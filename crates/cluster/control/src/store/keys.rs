@@ -35,6 +35,8 @@ pub const NETWORKS: Folder = Folder("understudy/fleet/networks/");
 pub const BACKUPS: Folder = Folder("understudy/fleet/backups/");
 /// By name.
 pub const ARCHIVES: Folder = Folder("understudy/fleet/archives/");
+/// By standby site: the names that it has taken over.
+pub const TAKEN: Folder = Folder("understudy/fleet/taken/");
 pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
 pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");

@@ -12,6 +12,7 @@ use control::agent::{Founding, Holdings};
 use control::https::{self, Failure, Routes};
 use control::metrics::{self, Scrape};
 use control::overview::Sample;
+use control::titles;
 use futures::TryStreamExt;
 use hosting::channel::Extent;
 use model::{Details, Logs, ServiceSpec, Surviving, Trust, Usage};
@@ -38,6 +39,7 @@ pub fn routes(agent: Agent) -> Routes {
     let for_archives = Router::new()
         .route("/v1/replicas/{id}/point", get(commit_for_point).post(point))
         .route("/v1/replicas/{id}/point/blob", post(blob_of_point))
+        .route(titles::ROUTE, post(clearances))
         .with_state(agent.clone());
     let for_operators = Router::new()
         .route("/v1/blobs", post(upload))
@@ -63,6 +65,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
+        .route("/v1/replicas/{id}/resume", post(resume))
         .with_state(agent);
     Routes { for_operators, for_viewers, for_onlookers, for_archives, ..Routes::default() }
 }
@@ -105,6 +108,19 @@ async fn blob_of_point(
 ) -> Result<Body, Failure> {
     let blob = agent.ask_for_archive(id, move |node, service| node.blob_of(service, blob)).await?;
     Ok(https::body_from(agent.node.in_turns(blob)))
+}
+
+async fn clearances(
+    State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
+    Json(answer): Json<titles::Answer>,
+) -> Answer<titles::Question> {
+    let site = caller.site().ok_or(Failure::refused("only a standby site may say that"))?;
+    agent.answer(move |node| Ok(node.hear_standby(site, &answer))).await
+}
+
+async fn resume(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    agent.answer(move |node| node.resume(id.parse()?)).await
 }
 
 async fn holdings(State(agent): State<Agent>) -> Answer<Holdings> {

@@ -84,6 +84,7 @@ async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> R
         Some(hosted) if hosted.intent.revision < service.intent.revision => {
             specs::fetch(agent, service).await?
         }
+        Some(hosted) if hosted.former_standby != service.former_standby => hosted.spec,
         Some(hosted) if !service.placement.supersedes(&hosted.placement) => return Ok(()),
         Some(hosted) => hosted.spec,
         None => specs::fetch(agent, service).await?,
@@ -173,8 +174,8 @@ async fn is_spare(agent: &Agent, id: ServiceId) -> bool {
 pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
     spec.program.cpu_features = Some(service.cpu.names().map(str::to_owned).collect());
     let placement = service.placement.located();
-    let Service { id, name, address, intent, .. } = *service;
-    Assignment { service: id, name, address, spec, placement, intent }
+    let Service { id, name, address, intent, former_standby, .. } = *service;
+    Assignment { service: id, name, address, spec, placement, intent, former_standby, is_taken: false }
 }
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
@@ -189,7 +190,9 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         connect_to: assignment.spec.connect_to,
         labels: assignment.spec.labels,
         archive: None,
-        standby: None,
+        standby: assignment.spec.standby,
+        former_standby: assignment.former_standby,
+        is_withdrawn: placement.standing.is_staged && !assignment.spec.program.is_staged,
         cpu: Default::default(),
         asked_cpu: None,
         started: placement.generation > 1,

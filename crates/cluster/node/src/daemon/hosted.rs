@@ -13,7 +13,7 @@ use detector::{Activity, Waiting, Watchdog};
 use hosting::board::Board;
 use hosting::channel::{Answer, Channel, Incarnation, Order, Question, Verdict};
 use hosting::folder::{self, Folder};
-use model::Flight;
+use model::{Clearance, Flight, SiteName};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::Signal;
 use state::Moment;
@@ -37,11 +37,15 @@ pub(super) struct Hosted {
     /// Whether the disk has an older assignment.
     is_unsaved: AtomicBool,
     pub appraisal: Appraisal,
+    /// Held while the clearance changes.
+    pub clearing: Mutex<()>,
 }
 
 pub(super) struct Status {
     pub placement: Placement,
     pub wanted: (model::Intent, Arc<model::ServiceSpec>),
+    former_standby: Option<SiteName>,
+    pub clearance: Clearance,
     pub process: Option<Process>,
     pub report: Report,
     pub counters: Counters,
@@ -144,10 +148,12 @@ impl Line {
 }
 
 impl Hosted {
-    pub fn new(assignment: Assignment) -> Self {
+    pub fn new(assignment: Assignment, clearance: Clearance) -> Self {
         let status = Status {
             placement: assignment.placement.clone(),
             wanted: (assignment.intent, Arc::new(assignment.spec.clone())),
+            former_standby: assignment.former_standby,
+            clearance,
             process: None,
             report: Report { service: assignment.service, ..Report::default() },
             counters: Counters::default(),
@@ -171,6 +177,7 @@ impl Hosted {
             progress: Default::default(),
             is_unsaved: AtomicBool::new(false),
             appraisal: Appraisal::default(),
+            clearing: Mutex::default(),
         }
     }
 
@@ -193,17 +200,30 @@ impl Hosted {
     pub fn assignment(&self) -> Assignment {
         let status = self.status();
         let (placement, (intent, spec)) = (status.placement.clone(), status.wanted.clone());
+        let (former_standby, is_taken) = (status.former_standby, status.clearance == Clearance::Taken);
         drop(status);
         let Assignment { service, name, address, .. } = self.original;
-        Assignment { service, name, address, spec: Arc::unwrap_or_clone(spec), placement, intent }
+        let spec = Arc::unwrap_or_clone(spec);
+        Assignment { service, name, address, spec, placement, intent, former_standby, is_taken }
+    }
+
+    /// See [`Assignment::bond`].
+    pub fn bond(&self) -> Option<SiteName> {
+        let status = self.status();
+        status.wanted.1.standby.or(status.former_standby)
     }
 
     /// Remembers an assignment's intent and spec, unless later ones are known, and passes them on.
-    pub fn revise(&self, folder: &Folder, Assignment { intent, spec, .. }: &Assignment, blobs: &Blobs) {
-        if intent.revision > self.status().wanted.0.revision {
-            let revised = Assignment { intent: *intent, spec: spec.clone(), ..self.assignment() };
+    pub fn revise(&self, folder: &Folder, new: &Assignment, blobs: &Blobs) {
+        let (own, &Assignment { intent, former_standby, .. }) = (self.assignment(), new);
+        let is_unbound = intent.revision == own.intent.revision && former_standby != own.former_standby;
+        if intent.revision > own.intent.revision || is_unbound {
+            let (intent, spec) = if is_unbound { (own.intent, &own.spec) } else { (intent, &new.spec) };
+            let revised = Assignment { intent, spec: spec.clone(), former_standby, ..own };
             self.try_to_save(folder, &revised);
-            self.status().wanted = (*intent, Arc::new(revised.spec));
+            let mut status = self.status();
+            (status.wanted, status.former_standby) = ((intent, Arc::new(revised.spec)), former_standby);
+            drop(status);
             // An update waits for the files that this could not give it.
             let _ = blobs.grant_spec(self);
             self.reload();

@@ -273,6 +273,7 @@ impl Keeper {
         line.tell(&Order::Gateways(gateways.clone()));
         line.tell(&Order::ForgottenGateways(forgotten.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);
+        line.tell(&Order::Clearance(status.clearance));
         line.tell(&Order::Place(status.placement.clone()));
         status
             .peers
@@ -318,6 +319,7 @@ impl Keeper {
             }
             Notice::JailWorks { .. } => bail!("its process answered another order"),
             Notice::Waiting(do_wait) => self.note_waiting(do_wait, line, cpu_rate),
+            Notice::Clearance(heard) => self.daemon.hear_clearance(&self.hosted, heard),
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Served(served) => self.daemon.served.note(self.hosted.service, served),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),

@@ -4,6 +4,7 @@
 mod appraisal;
 mod blobs;
 mod changing;
+mod clearance;
 mod cpu_leave;
 mod cpu_rate;
 mod favoured;
@@ -95,6 +96,7 @@ struct Daemon {
     _keeps_fault_logs_ready: Option<platform::FaultLog>,
     /// Verdicts wait for this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
+    nonces: clearance::Nonces,
     gateways: Mutex<Vec<GatewayAddress>>,
     /// Known only while etcd is in reach, since any of them may be listed again.
     forgotten_gateways: Mutex<Vec<GatewayId>>,
@@ -163,6 +165,7 @@ impl Node {
             early_tick: heartbeat::EarlyTick::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
+            nonces: Default::default(),
             gateways: Mutex::new(standing::load_gateways(&folder)),
             forgotten_gateways: Mutex::default(),
             roster: watch::Sender::new(standing::load_roster(&folder)?),
@@ -485,7 +488,8 @@ impl Daemon {
     }
 
     fn host(self: &Arc<Self>, assignment: Assignment) -> Result<()> {
-        let hosted = Arc::new(Hosted::new(assignment));
+        let clearance = self.first_clearance(&assignment);
+        let hosted = Arc::new(Hosted::new(assignment, clearance));
         keeper::start(self.clone(), hosted.clone())?;
         self.replicas.lock().insert(hosted.service, hosted);
         self.saves.send_replace(());

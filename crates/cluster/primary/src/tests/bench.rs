@@ -53,7 +53,16 @@ impl Bench {
         let (placement, intent, answers, late_syncs, counters) = Default::default();
         let mut bench = Self {
             now,
-            assignment: Assignment { service, name, address, spec, placement, intent },
+            assignment: Assignment {
+                service,
+                name,
+                address,
+                spec,
+                placement,
+                intent,
+                former_standby: None,
+                is_taken: false,
+            },
             has_files: true,
             commits: true,
             answers,

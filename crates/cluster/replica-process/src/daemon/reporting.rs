@@ -164,6 +164,9 @@ impl Daemon {
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
+                Holding::Suspended if service.standby_hold().is_some() => {
+                    "it has a majority, and holds on account of its standby".to_owned()
+                }
                 Holding::Forked => format!("on {}, {why}", service.node),
                 _ if status.awaited_witnesses.is_empty() => why.to_string(),
                 _ => {
@@ -176,6 +179,10 @@ impl Daemon {
             first_files: service.first_fetch.state(),
             could_serve: status.holding == Some(Holding::Suspended),
             stopped: (is_suspended && status.is_quiet).then(|| Stopped { copy: service.surviving(replica) }),
+            standby_hold: service.standby_hold().map(|hold| match hold {
+                model::StandbyHold::Taken if status.is_quiet => model::StandbyHold::Fenced,
+                hold => hold,
+            }),
             forked: status.holding == Some(Holding::Forked),
             changing: status.is_changing,
             has_left: status.has_left,

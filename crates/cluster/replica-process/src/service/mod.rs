@@ -63,6 +63,11 @@ impl Role {
 pub(crate) struct Service {
     pub node: NodeId,
     pub assignment: Assignment,
+    /// Only by the daemon's word, which may be later than the disk's.
+    pub is_live: bool,
+    pub clearance: model::Clearance,
+    /// The revision of the image at its last promotion, if that had a standby.
+    pub bound_in_image: Option<u64>,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
     has_system_files: bool,
@@ -95,6 +100,9 @@ impl Service {
         Self {
             node,
             assignment,
+            is_live: false,
+            clearance: Default::default(),
+            bound_in_image: None,
             lacks_files,
             has_system_files: false,
             cannot_launch: false,

@@ -110,6 +110,8 @@ impl World {
                     labels: Default::default(),
                     archive: None,
                     standby: None,
+                    former_standby: None,
+                    is_withdrawn: false,
                     cpu,
                     asked_cpu: None,
                     started: false,

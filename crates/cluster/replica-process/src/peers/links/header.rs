@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use hosting::channel::Incarnation;
 use image::Region;
-use model::Placement;
+use model::{Clearance, Placement};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, Moment};
 use wire::NodeId;
@@ -52,6 +52,8 @@ pub enum Header {
     /// As `Copy`, unless the source has promised more than this of its budget. Its first frame says how much, or none.
     /// Only since protocol 7.
     CopyUnlessBusy(CopyRequest, Duration),
+    /// The sender's, whenever that changes. Only since protocol 7.
+    Clearance(Clearance),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +81,7 @@ pub(crate) enum Arrived {
     Placement(NodeId, Placement),
     Copied(NodeId, u8),
     Heavy,
+    Clearance(Clearance),
     AskTime(NodeId, Moment),
     Time(NodeId, Moment, TimeOfDay),
     Differs(NodeId, Region),

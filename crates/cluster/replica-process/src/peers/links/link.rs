@@ -40,6 +40,7 @@ pub(super) struct Link {
     /// What was last said about checkpoints, by this end and by the peer.
     pub told_checkpointing: bool,
     pub peer_is_checkpointing: bool,
+    pub told_clearance: model::Clearance,
     pub told_flush: Duration,
     pub peers_flush: Duration,
     pub has_asked_time: bool,
@@ -63,6 +64,7 @@ impl Link {
             packer: Packer::default(),
             told_checkpointing: false,
             peer_is_checkpointing: false,
+            told_clearance: Default::default(),
             told_flush: Duration::ZERO,
             peers_flush: Duration::ZERO,
             has_asked_time: false,

@@ -221,6 +221,14 @@ impl Links {
         }
     }
 
+    pub fn announce_clearance(&mut self, clearance: model::Clearance) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            if std::mem::replace(&mut link.told_clearance, clearance) != clearance {
+                link.send(Lane::Urgent, &[Header::Clearance(clearance).encode()]);
+            }
+        }
+    }
+
     /// Tells the peers that don't know it yet how slow this replica's disk is.
     pub fn announce_flush_time(&mut self, flush: Duration) {
         for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {

@@ -136,6 +136,7 @@ impl Peer {
                 (Header::AskTime(asked), _) => arrived.push(Arrived::AskTime(node, asked)),
                 (Header::Time(asked, time), _) => arrived.push(Arrived::Time(node, asked, time)),
                 (Header::SlowFlush(millis), _) => link.peers_flush = Duration::from_millis(millis.into()),
+                (Header::Clearance(clearance), _) => arrived.push(Arrived::Clearance(clearance)),
                 (Header::Heavy, _) => arrived.push(Arrived::Heavy),
                 (Header::Link(_) | Header::Copy(_) | Header::CopyUnlessBusy(..), _) => {
                     bail!("{node} sent an opening frame on its link")

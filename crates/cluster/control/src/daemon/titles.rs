@@ -1,0 +1,86 @@
+//! The control plane's part in a takeover: it records the standby's word, takes the routes away, and ends bonds.
+
+use std::collections::BTreeMap;
+
+use model::{RecordState, SiteName};
+use wire::Credentials;
+
+use super::changes::Changes;
+use super::mirror::Mirror;
+use super::view::View;
+use crate::fleet::{Fleet, Service};
+use crate::https::Failure;
+use crate::placement::MOST_CHANGES;
+use crate::titles::{Duties, Releases, Report};
+
+/// Hears a standby, and answers it.
+pub async fn exchange(
+    view: &View,
+    site: SiteName,
+    Report { taken, released }: &Report,
+) -> Result<Duties, Failure> {
+    let is_known = |fleet: &Fleet| fleet.taken.get(&site).map_or(taken.is_empty(), |known| known == taken);
+    if !is_known(&view.mirror.borrow().fleet) || !released.is_empty() {
+        let noted = view.change(None, |mirror @ Mirror { fleet, .. }, changes| {
+            if !is_known(fleet) {
+                changes.put_taken(site, taken);
+            }
+            let is_released = |it: &&Service| released.get(&it.id) >= Some(&it.intent.revision);
+            for service in leaving(mirror, site).filter(is_released).take(MOST_CHANGES) {
+                changes.put_service(fleet, &unbound(service));
+            }
+            Ok(())
+        });
+        noted.await?;
+    }
+    let mirror = view.mirror.borrow();
+    Ok(Duties {
+        agents: BTreeMap::from_iter(mirror.fleet.nodes.iter().map(|(name, node)| (*name, node.agent))),
+        releases: leaving(&mirror, site).map(|it| (it.name, releases_of(it))).collect(),
+    })
+}
+
+/// The standby's last point may be of a service that this one has replaced.
+fn releases_of(service: &Service) -> Releases {
+    let replaced = service.placement.standing.replaces.keys().map(|id| (*id, u64::MAX));
+    replaced.chain([(service.id, service.intent.revision)]).collect()
+}
+
+fn leaving(mirror: &Mirror, site: SiteName) -> impl Iterator<Item = &Service> {
+    mirror.fleet.services.values().filter(move |it| it.former_standby == Some(site) && may_change(mirror, it))
+}
+
+fn may_change(mirror: &Mirror, service: &Service) -> bool {
+    service.state() == RecordState::Live
+        && !mirror.fleet.is_behind_on(service.id)
+        && !mirror.awaits_answers_on(service.id)
+}
+
+fn unbound(service: &Service) -> Service {
+    Service { former_standby: None, ..service.clone() }
+}
+
+/// The controller's step. Says whether it has changed any record.
+pub fn review(mirror @ Mirror { fleet, .. }: &Mirror, own: &Credentials, changes: &mut Changes) -> bool {
+    let routed = |service: &Service, is_withdrawn| Service {
+        is_withdrawn,
+        ..service.with_record(service.record().staged(is_withdrawn))
+    };
+    let next = |service: &Service| {
+        if fleet.is_heard_to_be_taken(service) {
+            (!service.is_staged()).then(|| routed(service, true))
+        } else if service.is_withdrawn {
+            fleet.health(service).is_serving().then(|| routed(service, false))
+        } else {
+            // `site rm` is the operator's word that it takes nothing over.
+            service
+                .former_standby
+                .filter(|site| own.revoked().contains((*site).into()))
+                .map(|_| unbound(service))
+        }
+    };
+    let bound = fleet.services.values().filter(|it| it.bond().is_some() || it.is_withdrawn);
+    let due = Vec::from_iter(bound.filter(|it| may_change(mirror, it)).filter_map(next).take(MOST_CHANGES));
+    due.iter().for_each(|service| changes.put_service(fleet, service));
+    !due.is_empty()
+}
