@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $labels.service }} is missing from the archive's latest history"
           next_step: "`understudy status {{ $labels.service }}` says why. The service itself is not affected."
+      - alert: StandbyBehind
+        expr: max by (service) (understudy_service_standby_behind) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby site's copy of {{ $labels.service }} is getting no newer"
+          next_step: "`understudy status {{ $labels.service }}` says why, and how much a takeover would lose."
       - alert: CopiesDiffered
         expr: sum by (service) (increase(understudy_scrub_differences_total[1h])) > 0
         labels: {severity: ticket}

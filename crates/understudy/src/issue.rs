@@ -53,6 +53,7 @@ pub struct Holder {
 impl Holder {
     pub fn describe(self) -> Result<(Identity, Option<MachineConfig>)> {
         let Self { role, name, address, rack, clients, realm, unique_clients } = self;
+        ensure!(role != Role::Site, "a standby gets its credentials from `understudy site add {name}`");
         ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
         ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
         let machine = address.map(|address| MachineConfig {

@@ -74,10 +74,15 @@ pub fn token(home: &Home, TokenArguments { holder, ttl }: TokenArguments) -> Res
     Ok(())
 }
 
+/// A dash stands for standard input.
+pub fn read_token(token: String) -> Result<Token> {
+    if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token }.trim().parse()
+}
+
 pub fn join(own: Result<Home>, JoinArguments { token, out }: JoinArguments) -> Result<()> {
-    let token: Token =
-        if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token }.trim().parse()?;
+    let token = read_token(token)?;
     let (holder, role) = (token.holder, token.holder.role());
+    ensure!(role != Role::Site, "that token is for a standby: give it to `understudy site add NAME --token`");
     let has_unit = role.is_daemon() && out.is_none() && Path::new("/run/systemd/system").exists();
     let home = match out {
         Some(folder) => Home::new(folder)?,

@@ -58,9 +58,11 @@ mod run;
 mod sandbox;
 mod secrets;
 mod selector;
+mod site;
 mod spec;
 mod status;
 mod system_files;
+mod takeover;
 mod text_file;
 mod top;
 mod unpack;
@@ -147,6 +149,8 @@ enum Command {
     Import(export::ImportArguments),
     Backup(backup::Arguments),
     Restore(restore::Arguments),
+    Site(site::Arguments),
+    Takeover(takeover::Arguments),
     Recover(recover::Arguments),
     Resume(resume::Arguments),
     Reclaim(reclaim::Arguments),
@@ -279,6 +283,8 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Import(arguments) => export::import(&home()?, arguments),
         Command::Backup(arguments) => backup::main(&home()?, arguments),
         Command::Restore(arguments) => restore::main(&home()?, arguments),
+        Command::Site(arguments) => site::main(&home()?, arguments),
+        Command::Takeover(arguments) => takeover::main(&home()?, arguments),
         Command::Gateways(arguments) => gateways::main(&home()?, arguments),
         Command::Token(arguments) => join::token(&home()?, arguments),
         Command::Join(arguments) => join::join(home(), arguments),

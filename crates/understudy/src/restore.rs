@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::api::{LastBackup, Restoration};
-use control::client::{Cluster, Import, POLL, Particulars};
+use control::client::{Cluster, Import, Origin, POLL, Particulars};
 use control::fleet::{Fleet, Scope};
 use control::home::{ClusterId, Home};
 use control::time::Time;
@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
 use ipnet::Ipv4Net;
-use model::{Labels, RecordState};
+use model::{Labels, RecordState, SiteName};
 use tokio::task::spawn_blocking;
 use tokio::time::{Duration, Instant, sleep};
 use vault::{Key, Vault};
@@ -44,6 +44,7 @@ Examples:
   understudy restore kv --list
   understudy restore kv --at 10m --as kv-old
   understudy restore kv --at 10m --accept-loss
+  understudy restore kv --site east --as kv-drill
   understudy restore --all --from /mnt/backups --key backups.key --site-is-off
   understudy restore kv --from /mnt/backups --list
   understudy restore kv --from /mnt/backups --at 2h --accept-loss")]
@@ -56,6 +57,9 @@ pub struct Arguments {
     /// A folder of backups [default: the archive]
     #[arg(long, value_name = "FOLDER")]
     from: Option<PathBuf>,
+    /// Read the history of this other site, whose standby this cluster is: for --list, or for a drill with --as
+    #[arg(long, value_name = "SITE", conflicts_with_all = ["from", "accept_loss", "site_is_off"])]
+    site: Option<SiteName>,
     /// The file that `backup` was given
     #[arg(long, value_name = "FILE", requires = "from")]
     key: Option<PathBuf>,
@@ -92,12 +96,17 @@ pub struct Arguments {
 }
 
 /// Where the states that were chosen are.
-enum Source {
+pub enum Source {
     Backups(Vault),
     Archive(rewind::Points),
 }
 
 impl Source {
+    pub fn of_archive(points: rewind::Points) -> (Chosen, Self) {
+        let chosen = points.iter().map(|(name, it)| (*name, (it.time.into(), it.particulars.clone())));
+        (chosen.collect(), Self::Archive(points))
+    }
+
     /// Reads and checks all of one. It is to be a new service, until the caller says otherwise.
     async fn fetch(
         &self,
@@ -120,6 +129,10 @@ impl Source {
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Arguments { ref services, ref from, at, cluster: of, site_is_off, .. } = arguments;
     ensure!(arguments.copy.is_none() || services.names.len() == 1, "--as makes one copy: name one service");
+    ensure!(
+        arguments.site.is_none() || arguments.list || arguments.copy.is_some(),
+        "--site needs --as or --list. To go on in the place of that site's service, see `understudy takeover`"
+    );
     let key = arguments.key.as_deref().map(Key::read).transpose()?;
     let vault = from.as_ref().map(|from| Vault::open(from, key.as_ref())).transpose()?;
     let names =
@@ -127,7 +140,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     match &vault {
         Some(vault) if arguments.list => return list(home, vault, names, arguments.json),
         None if arguments.list => {
-            return with_view(home, async |it| rewind::list(it, &names, arguments.json).await);
+            return with_view(home, async |it| {
+                rewind::list(it, origin(it, arguments.site).await?, &names, arguments.json).await
+            });
         }
         _ => {}
     }
@@ -140,10 +155,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
                 (choice.among(names, cluster).await?, Source::Backups(vault))
             }
             None => {
-                let points = rewind::choose(cluster, &names, at).await?;
-                let chosen =
-                    points.iter().map(|(name, it)| (*name, (it.time.into(), it.particulars.clone())));
-                (chosen.collect(), Source::Archive(points))
+                let origin = origin(cluster, arguments.site).await?;
+                Source::of_archive(rewind::choose(cluster, origin, &names, at).await?)
             }
         };
         match arguments.copy {
@@ -153,6 +166,11 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             None => restore(cluster, (&source, chosen), &arguments, &blobs).await,
         }
     })
+}
+
+async fn origin(cluster: &Cluster, site: Option<SiteName>) -> Result<Option<Origin>> {
+    let Some(site) = site else { return Ok(None) };
+    Ok(Some(cluster.origin(&cluster.fleet(Scope::All).await?, site).await?.0))
 }
 
 /// The copy calls nobody, and is picked by no label.
@@ -187,8 +205,18 @@ async fn restore(
         cluster.add_network(network).await?;
         println!("services may have addresses in {network}");
     }
-    let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| arguments.refresh_system));
-    let started = start(cluster, imports, matches!(source, Source::Backups(_)), blobs).await;
+    start(cluster, imports, (matches!(source, Source::Backups(_)), arguments.refresh_system), blobs).await
+}
+
+/// Says what has become of each.
+pub async fn start(
+    cluster: &Cluster,
+    imports: Vec<Import>,
+    (are_backups, refresh_system): (bool, bool),
+    blobs: &BlobStore,
+) -> Result<()> {
+    let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| refresh_system));
+    let started = start_in_batches(cluster, imports, are_backups, blobs).await;
     stream::iter(refreshed)
         .for_each_concurrent(CHECKS_AT_ONCE, |name| warn_of_lost_files(cluster, name))
         .await;
@@ -222,38 +250,51 @@ async fn prepare(
     arguments: &Arguments,
     blobs: &BlobStore,
 ) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>)> {
-    let fleet = settled_fleet(cluster, &chosen).await?;
+    let fleet = settled_fleet(cluster, |name| chosen.contains_key(&name)).await?;
     if !arguments.accept_loss {
         require_no_loss(&fleet, &mut chosen)?;
     }
     if !arguments.site_is_off {
         require_own(&chosen, cluster.id())?;
     }
+    let (mut imports, networks) =
+        check(cluster, &fleet, (source, &chosen), arguments.refresh_system, blobs).await?;
+    for Import { name, header, .. } in &mut imports {
+        if let Some(site) = header.spec.standby.take_if(|site| !fleet.sites.contains_key(site)) {
+            eprintln!("note: {name} goes on without --standby {site}, since this cluster has no such site");
+        }
+    }
+    Ok((imports, networks))
+}
+
+/// Reads all of each state, and fails unless this cluster's nodes could go on from it.
+pub async fn check(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    (source, chosen): (&Source, &Chosen),
+    refresh_system: bool,
+    blobs: &BlobStore,
+) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>)> {
     let known = cluster.networks().await?;
     let check = async |(&name, (time, particulars)): (&ServiceName, &Listed)| {
         let Particulars { address, network, reserve, asked_cpu, is_stopped, .. } = particulars.clone();
         let (backup, over) = (Time::from(*time), fleet.service_named(name).map(|it| it.id));
         let fetched = source.fetch(cluster, name, backup, blobs).await?;
         let seen_cpu = fetched.header.spec.program.cpu_features.clone();
-        let restoration = Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped });
+        let restoration = Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped, takeover: None });
         let import = Import { address: Some(address), reserve, restoration, ..fetched };
         anyhow::Ok((import, network.filter(|_| !known.iter().any(|it| it.network.contains(&address)))))
     };
-    let checked: Vec<_> = stream::iter(&chosen).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
+    let checked: Vec<_> = stream::iter(chosen).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
     let (mut imports, networks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
-    require_same_addresses(&fleet, &imports)?;
+    require_same_addresses(fleet, &imports)?;
     // Many services have one tree, and a look for its files takes seconds.
     let (began, mut found) = (std::time::Instant::now(), BTreeSet::new());
     for import in &mut imports {
-        import.require_fit_for(&fleet).context(import.name)?;
-        if arguments.refresh_system || found.insert(import.header.tree) {
-            let settled = settle_import(
-                cluster,
-                &fleet,
-                &mut import.header,
-                arguments.refresh_system.then_some(began),
-                blobs,
-            );
+        import.require_fit_for(fleet).context(import.name)?;
+        if refresh_system || found.insert(import.header.tree) {
+            let settled =
+                settle_import(cluster, fleet, &mut import.header, refresh_system.then_some(began), blobs);
             settled.await.context(import.name)?;
         }
     }
@@ -300,15 +341,12 @@ fn require_same_addresses(fleet: &Fleet, imports: &[Import]) -> Result<()> {
     Ok(())
 }
 
-async fn settled_fleet(cluster: &Cluster, chosen: &Chosen) -> Result<Fleet> {
+/// Once none of the chosen names is being started or replaced.
+pub async fn settled_fleet(cluster: &Cluster, is_chosen: impl Fn(ServiceName) -> bool) -> Result<Fleet> {
     let began = Instant::now();
     loop {
         let fleet = cluster.fleet(Scope::All).await?;
-        match fleet
-            .services
-            .values()
-            .find(|it| chosen.contains_key(&it.name) && it.state() != RecordState::Live)
-        {
+        match fleet.services.values().find(|it| is_chosen(it.name) && it.state() != RecordState::Live) {
             None => return Ok(fleet),
             Some(_) if began.elapsed() < TIME_TO_SETTLE => sleep(5 * POLL).await,
             Some(it) => {
@@ -341,7 +379,12 @@ fn require_no_loss(fleet: &Fleet, chosen: &mut Chosen) -> Result<()> {
     Ok(())
 }
 
-async fn start(cluster: &Cluster, imports: Vec<Import>, are_backups: bool, blobs: &BlobStore) -> Result<()> {
+async fn start_in_batches(
+    cluster: &Cluster,
+    imports: Vec<Import>,
+    are_backups: bool,
+    blobs: &BlobStore,
+) -> Result<()> {
     let times =
         BTreeMap::from_iter(imports.iter().filter_map(|it| Some((it.name, it.restoration.as_ref()?.backup))));
     let (replacing, new): (Vec<_>, Vec<_>) =

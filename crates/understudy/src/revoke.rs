@@ -1,6 +1,7 @@
 //! `understudy revoke`
 
 use anyhow::{Result, ensure};
+use control::client::Cluster;
 use control::fleet::Scope;
 use control::home::Home;
 use wire::{Identity, Role};
@@ -29,6 +30,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, Arguments { role, name, force }: Arguments) -> Result<()> {
     let holder = Identity::new(role, &name)?;
+    ensure!(role != Role::Site, "a standby is revoked with `understudy site rm {name}`");
     with_cluster(home, async |cluster| {
         if let Some(node) = holder.node().filter(|_| !force) {
             let count = cluster.fleet(Scope::All).await?.replicas_on(node);
@@ -37,15 +39,19 @@ pub fn main(home: &Home, Arguments { role, name, force }: Arguments) -> Result<(
                 "{count} services count on {node}: run `understudy drain {node}` first, or add --force"
             );
         }
-        cluster.revoke(holder).await?;
-        println!("{holder} is revoked");
-        let unasked = |error| vec![format!("can't ask the daemons to confirm it: {error:#}")];
-        cluster
-            .unconfirmed(holder)
-            .await
-            .unwrap_or_else(unasked)
-            .iter()
-            .for_each(|it| eprintln!("warning: {it}"));
-        Ok(())
+        revoke(cluster, holder).await
     })
+}
+
+pub async fn revoke(cluster: &Cluster, holder: Identity) -> Result<()> {
+    cluster.revoke(holder).await?;
+    println!("{holder} is revoked");
+    let unasked = |error| vec![format!("can't ask the daemons to confirm it: {error:#}")];
+    cluster
+        .unconfirmed(holder)
+        .await
+        .unwrap_or_else(unasked)
+        .iter()
+        .for_each(|it| eprintln!("warning: {it}"));
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use control::archiving::{Listing, Mark, Span};
-use control::client::{ArchivedPoint, Cluster, Import};
+use control::client::{ArchivedPoint, Cluster, Import, Origin};
 use control::fleet::{Fleet, Scope};
 use control::time::Time;
 use image::BlobStore;
@@ -19,11 +19,16 @@ use crate::operator::{print_json, print_table};
 
 pub type Points = BTreeMap<ServiceName, ArchivedPoint>;
 
-pub async fn choose(cluster: &Cluster, names: &[ServiceName], at: Option<Time>) -> Result<Points> {
+pub async fn choose(
+    cluster: &Cluster,
+    origin: Option<Origin>,
+    names: &[ServiceName],
+    at: Option<Time>,
+) -> Result<Points> {
     let mut points = Points::new();
     for &name in names {
         let fleet = cluster.fleet(Scope::Service(name)).await?;
-        points.insert(name, cluster.choose_point(&fleet, name, at).await?);
+        points.insert(name, cluster.choose_point(&fleet, origin, name, at).await?);
     }
     Ok(points)
 }
@@ -55,15 +60,22 @@ pub async fn mark_present(cluster: &Cluster, fleet: &Fleet, name: ServiceName) {
     }
 }
 
-pub async fn list(cluster: &Cluster, names: &[ServiceName], json: bool) -> Result<()> {
+pub async fn list(
+    cluster: &Cluster,
+    origin: Option<Origin>,
+    names: &[ServiceName],
+    json: bool,
+) -> Result<()> {
     let mut all = Vec::new();
     for &name in names {
         let fleet = cluster.fleet(Scope::Service(name)).await?;
-        let (listings, failures) = cluster.archived(&fleet, name).await?;
+        let (listings, failures) = cluster.archived(&fleet, origin, name).await?;
         failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
-        let is_archived = fleet.service_named(name).is_some_and(|it| it.archive.is_some());
+        let is_archived =
+            origin.is_none() && fleet.service_named(name).is_some_and(|it| it.archive.is_some());
         if !is_archived && listings.iter().all(|(_, it)| *it == Listing::default()) {
-            bail!("the archive has no point of {name}: a service gets them from `--archive DURATION`");
+            let option = if origin.is_some() { "--standby SITE" } else { "--archive DURATION" };
+            bail!("the archive has no point of {name}: a service gets them from `{option}`");
         }
         all.extend(listings.into_iter().map(|(archive, listing)| (name, archive, listing)));
     }

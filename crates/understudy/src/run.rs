@@ -176,7 +176,11 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
     })?;
 
     let (name, address) = (status.name, status.address);
-    status.archive_trouble.iter().for_each(|trouble| eprintln!("warning: {trouble}"));
+    status
+        .archive_trouble
+        .iter()
+        .chain(&status.standby_trouble)
+        .for_each(|trouble| eprintln!("warning: {trouble}"));
     if status.state == State::Exited {
         println!("{name} has already finished: `understudy logs {name}` shows its output");
         return Ok(());

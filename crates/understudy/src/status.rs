@@ -127,6 +127,16 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
                 .archive_seconds
                 .map(|it| humantime::format_duration(Duration::from_secs(it)).to_string()),
         ),
+        (
+            "Standby",
+            service.status.standby.map(|site| match service.status.standby_age_seconds {
+                Some(age) => format!(
+                    "{site}, with a copy that is at most {} old",
+                    humantime::format_duration(Duration::from_secs(age))
+                ),
+                None => format!("{site}, which is not known to have a copy"),
+            }),
+        ),
         ("Created", service.created.map(ago)),
         ("Started", service.started.map(ago)),
         (
@@ -154,11 +164,20 @@ fn row(service: ServiceStatus) -> [String; 10] {
     let differences: u64 = service.differences.values().sum();
     let repaired = (differences > 0).then(|| format!("differences repaired: {differences}"));
     let ailment = service.health_reason.filter(|_| service.exit_status.is_none());
-    let notes: Vec<_> =
-        [ailment, service.reason, service.archive_trouble, throttled, moved, repaired, restarts, unsupported]
-            .into_iter()
-            .flatten()
-            .collect();
+    let notes: Vec<_> = [
+        ailment,
+        service.reason,
+        service.archive_trouble,
+        service.standby_trouble,
+        throttled,
+        moved,
+        repaired,
+        restarts,
+        unsupported,
+    ]
+    .into_iter()
+    .flatten()
+    .collect();
     [
         service.name.to_string(),
         service.address.to_string(),

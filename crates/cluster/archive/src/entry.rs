@@ -1,5 +1,7 @@
 //! What a file's name says: enough to list a history, choose a point and know what has expired.
 
+use std::time::Duration;
+
 use control::archiving::Occasion;
 use control::time::Time;
 use model::ServiceId;
@@ -52,6 +54,11 @@ impl Entry {
     /// The last time that a point stands for.
     pub fn until(&self) -> Time {
         Time(self.time.0 + REACH.saturating_sub(self.lag.into()))
+    }
+
+    /// A point has all that clients were told until so long ago. One that is undated is taken to have had no lag.
+    pub fn age(&self, now: Time) -> Duration {
+        now.since(self.time) + Duration::from_millis(if self.lag == u32::MAX { 0 } else { self.lag.into() })
     }
 
     pub fn file_name(&self) -> String {

@@ -27,6 +27,7 @@ use crate::timeline::{Timeline, covered};
 
 const HISTORIES: &str = "histories";
 const BLOBS: &str = "blobs";
+pub const IS_TAKEN: &str = "it has taken the service over";
 const BLOB_PIECE: u64 = 1 << 20;
 
 /// The first piece of a point's file. An export's chunks follow it.
@@ -66,6 +67,7 @@ pub struct History {
     damaged_blobs: Mutex<BTreeMap<ContentHash, String>>,
     /// Whether any has been found since a point last listed all its needs, as only one with a digest does.
     wants_needs: AtomicBool,
+    gate: Mutex<bool>,
 }
 
 pub fn names_in(files: &SealedFiles) -> Result<Vec<ServiceName>> {
@@ -82,11 +84,17 @@ impl History {
             timeline: Mutex::default(),
             damaged_blobs: Mutex::default(),
             wants_needs: false.into(),
+            gate: Mutex::default(),
         }
     }
 
     pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
         lock(&self.timeline)
+    }
+
+    /// Whether it takes no more points, since its name is taken. None gets its name while this is held.
+    pub fn gate(&self) -> MutexGuard<'_, bool> {
+        lock(&self.gate)
     }
 
     /// An operator may have deleted files, or put some back.
@@ -191,6 +199,8 @@ impl History {
             blobs.into_iter().try_for_each(|blob| self.keep_blob(blob, || fetch(blob)))?;
             self.keep_blob(hash(&list), || Ok(&list[..]))?;
         }
+        let is_closed = self.gate();
+        ensure!(!*is_closed, IS_TAKEN);
         self.finish(file, entry)?;
         self.wants_needs.fetch_and(!has_needs, Relaxed);
         Ok((entry, label))

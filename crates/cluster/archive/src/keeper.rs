@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use wire::witness::Position;
 
 use crate::entry::{Entry, REACH};
-use crate::history::{Arrival, History, Label};
+use crate::history::{Arrival, History, IS_TAKEN, Label, names_in};
 use crate::shared::{Shared, lock};
 
 /// Twice as many points would take a tenth more bytes, and half as many would leave no time for a failover.
@@ -57,16 +57,33 @@ struct Progress {
     /// Why the last check failed, if it did.
     check_failure: Option<String>,
     open: BTreeSet<ServiceId>,
+    last: Option<Entry>,
 }
 
 pub struct Standing {
     pub trouble: Option<(ServiceId, String)>,
     pub open: BTreeSet<ServiceId>,
+    /// Of its last point.
+    pub age: Option<(ServiceId, Duration)>,
 }
 
 impl Keepers {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, all: Arc::default() }
+    /// With one for each name that has points.
+    pub fn of_folder(shared: Arc<Shared>) -> Result<Self> {
+        let keepers = Self { shared, all: Arc::default() };
+        names_in(&keepers.shared.files)?.into_iter().try_for_each(|name| keepers.start(name))?;
+        Ok(keepers)
+    }
+
+    /// How many names have a last point that has not ended, and is not taken.
+    pub fn count_open(&self) -> usize {
+        let all = Vec::from_iter(lock(&self.all).iter().map(|(name, it)| (*name, it.history.clone())));
+        let is_open = |(name, history): &(ServiceName, Arc<History>)| {
+            let is_taken = self.shared.is_taken(*name);
+            let timeline = history.timeline();
+            !is_taken && timeline.choose(None).is_some_and(|last| timeline.ended(last.service).is_none())
+        };
+        all.into_iter().filter(is_open).count()
     }
 
     /// Unless it has one.
@@ -112,15 +129,16 @@ impl Keepers {
     }
 
     pub fn standings(&self) -> Vec<Standing> {
-        let mut all = lock(&self.all);
+        let (now, mut all) = (self.shared.now().ok(), lock(&self.all));
         let standing = |handle: &Handle| {
-            let Progress { current, failure, check_failure, open } = &*lock(&handle.progress);
+            let Progress { current, failure, check_failure, open, last } = &*lock(&handle.progress);
             let trouble = current.and_then(|(service, since)| {
                 let late = || failure.clone().unwrap_or_else(|| "a point is still on its way".to_owned());
                 let is_late = since.elapsed() > Duration::from_millis(REACH) + POINT_EVERY;
                 Some((service, is_late.then(late).or_else(|| check_failure.clone())?))
             });
-            Standing { trouble, open: open.clone() }
+            let age = last.zip(now).map(|(last, now)| (last.service, last.age(now)));
+            Standing { trouble, open: open.clone(), age }
         };
         all.retain(|_, it| !it.thread.is_finished());
         all.values().map(standing).collect()
@@ -143,7 +161,7 @@ struct Keeper {
 impl Keeper {
     /// Ends once there is nothing to take, and nothing left to keep.
     fn run(mut self, wishes: &mpsc::Receiver<Wish>) {
-        let _span = tracing::info_span!("archive", service = %self.name).entered();
+        let _span = tracing::info_span!("archive", site = self.shared.site.map(tracing::field::display), service = %self.name).entered();
         while let Err(error) = self.history.scan() {
             tracing::warn!("{error:#}");
             thread::sleep(EXPIRE_EVERY);
@@ -151,7 +169,7 @@ impl Keeper {
         lock(&self.progress).open = self.history.timeline().open();
         let (mut wished, mut next_expiry, mut last_expiry) =
             (Vec::<Wish>::new(), Instant::now(), Instant::now());
-        loop {
+        while !self.shared.is_closed() {
             let duties = self.shared.duties();
             let service = duties.fleet.service_named(self.name);
             self.follow(service.map(|it| it.id));
@@ -162,6 +180,8 @@ impl Keeper {
                 wished.drain(..).for_each(|wish| drop(wish.send(outcome.clone())));
             }
             wished.clear();
+            let last = self.history.timeline().choose(None);
+            lock(&self.progress).last = last;
             self.end_check();
             let mut upkeep = self.note_ends(&duties);
             if self.check.is_none() && Instant::now() >= next_expiry {
@@ -206,7 +226,12 @@ impl Keeper {
     fn take_point(&mut self, duties: &Duties, service: &Service) -> Result<Time> {
         let (shared, history) = (self.shared.clone(), self.history.clone());
         self.next_point = Instant::now() + POINT_EVERY;
-        let room = rustix::fs::statvfs(shared.files.path())?;
+        {
+            let mut is_closed = history.gate();
+            *is_closed = shared.is_taken(self.name);
+            ensure!(!*is_closed, IS_TAKEN);
+        }
+        let (cluster, room) = (shared.cluster()?, rustix::fs::statvfs(shared.files.path())?);
         ensure!(room.f_bavail * room.f_frsize >= LEAST_ROOM, "its disk is full");
         let (now, tip) = (shared.now()?, history.tip(service.id)?);
         let _turn = tip.is_none().then(|| shared.runtime.block_on(shared.bases.acquire()));
@@ -223,11 +248,17 @@ impl Keeper {
             // After `recover --trust-disks`, a later term may have given the same index to another state.
             let wants_digest = is_due || last.is_none_or(|it| it.position.term != at_least.term);
             (
-                [true, false].map(|is_choosy| Request { at_least, last, wants_digest, is_choosy }),
+                [true, false].map(|is_choosy| Request {
+                    at_least,
+                    last,
+                    wants_digest,
+                    is_choosy,
+                    site: None,
+                }),
                 if wants_digest { TIME_FOR_A_DIGEST } else { LONGEST_PAUSE },
             )
         };
-        let (asked, open) = (Instant::now(), shared.cluster.open_point(of, self.backup.take(), request));
+        let (asked, open) = (Instant::now(), cluster.open_point(of, self.backup.take(), request));
         let opened =
             shared.runtime.block_on(open).inspect_err(|_| self.next_point = Instant::now() + LOOK_EVERY);
         let OpenedPoint { backup, opened, witnessed, contents } = opened?;
@@ -243,11 +274,10 @@ impl Keeper {
             let position = point.cover.position;
             ensure!(position.term == witnessed.term && position <= witnessed, "its primary keeps changing");
             let is_stopped = of.1.intent.stopped && point.cover.revision == of.1.intent.revision;
-            let particulars = shared.cluster.particulars(of.1, &duties.networks, is_stopped);
+            let particulars = cluster.particulars(of.1, &duties.networks, is_stopped);
             let mut agent = None;
-            let fetch = |blob| {
-                shared.runtime.block_on(shared.cluster.open_blob_of_point(of, (backup, &mut agent), blob))
-            };
+            let fetch =
+                |blob| shared.runtime.block_on(cluster.open_blob_of_point(of, (backup, &mut agent), blob));
             history.add((point, tip.as_ref()), Arrival { time, lag, particulars }, fetch)
         };
         let (entry, label) = receive().inspect_err(|_| {
@@ -324,8 +354,19 @@ impl Keeper {
 
     fn note_ends(&self, duties: &Duties) -> Result<()> {
         let open = lock(&self.progress).open.clone();
-        let Ok(now) = self.shared.now() else { return Ok(()) };
-        for &service in duties.ended.iter().filter(|it| open.contains(it)) {
+        let Some(now) = self.shared.now().ok().filter(|_| !duties.ended.is_empty()) else { return Ok(()) };
+        // Only its takeover ends a copy that is taken.
+        let _gate = self.history.gate();
+        if self.shared.is_taken(self.name) {
+            return Ok(());
+        }
+        // A standby's last copy stands for its successor, until that has a point.
+        let successor = duties
+            .fleet
+            .service_named(self.name)
+            .filter(|it| self.shared.site.is_some() && !open.contains(&it.id));
+        let is_replaced = |id| successor.is_some_and(|it| it.placement.standing.replaces.contains_key(id));
+        for &service in duties.ended.iter().filter(|it| open.contains(it) && !is_replaced(*it)) {
             self.history.end(service, now)?;
             lock(&self.progress).open.remove(&service);
         }

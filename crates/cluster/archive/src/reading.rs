@@ -25,6 +25,11 @@ impl History {
         self.noting_damage(point, || self.open(point).map(|(label, _)| label))
     }
 
+    /// A base that was folded has the same label as its last step.
+    pub fn any_label(&self, point: Entry) -> Result<Label> {
+        self.label(point).or_else(|error| self.label(point.of_kind(Kind::Step)).or(Err(error)))
+    }
+
     fn open(&self, point: Entry) -> Result<(Label, impl Iterator<Item = Result<Vec<u8>>> + Send)> {
         let path = self.path(point);
         let mut pieces = self.files.read(path.clone())?;

@@ -1,45 +1,99 @@
-//! What all of the daemon's threads have in common.
+//! What the threads that keep one cluster's histories have in common.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use control::archiving::Duties;
 use control::client::Cluster;
 use control::time::Time;
+use model::{ServiceName, SiteName};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use vault::SealedFiles;
 
 use crate::clock::{Clock, Reading};
+use crate::titles::Titles;
 
 /// How many whole states are received at once, which spares the nodes' links.
 const BASES_AT_ONCE: usize = 4;
 /// Each holds a whole image in memory. As many again may be loaded for operators.
 const LOADS_AT_ONCE: usize = 2;
 
+/// The archive has one for its own cluster, and one for each other site.
 pub struct Shared {
     pub files: Arc<SealedFiles>,
-    pub cluster: Cluster,
+    /// These two are another site's.
+    pub site: Option<SiteName>,
+    pub titles: Option<Titles>,
     pub runtime: Handle,
     pub bases: Semaphore,
-    pub checks: Semaphore,
+    pub checks: Arc<Semaphore>,
     pub exports: Arc<Semaphore>,
+    cluster: Mutex<Option<Cluster>>,
     duties: Mutex<Arc<Duties>>,
     clock: Mutex<Clock>,
+    /// When a control daemon last answered, and why none has since.
+    contact: Mutex<(Option<Time>, Option<String>)>,
+    is_closed: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(files: SealedFiles, cluster: Cluster) -> Self {
+    pub fn new(files: SealedFiles) -> Self {
         Self {
             files: Arc::new(files),
-            cluster,
+            site: None,
+            titles: None,
             runtime: Handle::current(),
             bases: Semaphore::new(BASES_AT_ONCE),
-            checks: Semaphore::new(LOADS_AT_ONCE),
+            checks: Arc::new(Semaphore::new(LOADS_AT_ONCE)),
             exports: Arc::new(Semaphore::new(LOADS_AT_ONCE)),
+            cluster: Mutex::default(),
             duties: Mutex::default(),
             clock: Mutex::default(),
+            contact: Mutex::default(),
+            is_closed: false.into(),
         }
+    }
+
+    /// They share the memory for loads. A slow link holds up only its own site's bases.
+    pub fn for_site(&self, site: SiteName, files: SealedFiles, titles: Titles) -> Self {
+        let (checks, exports) = (self.checks.clone(), self.exports.clone());
+        Self { site: Some(site), titles: Some(titles), checks, exports, ..Self::new(files) }
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        lock(&self.cluster).clone().context("it has no credentials there")
+    }
+
+    pub fn set_cluster(&self, cluster: Cluster) {
+        *lock(&self.cluster) = Some(cluster);
+    }
+
+    pub fn contact(&self) -> (Option<Time>, Option<String>) {
+        lock(&self.contact).clone()
+    }
+
+    pub fn note_contact(&self, failure: Option<&anyhow::Error>) {
+        let mut contact = lock(&self.contact);
+        *contact = match failure {
+            Some(error) => (contact.0, Some(format!("{error:#}"))),
+            None => (Some(Time::now()), None),
+        };
+    }
+
+    pub fn is_taken(&self, name: ServiceName) -> bool {
+        self.titles.as_ref().is_some_and(|it| it.is_taken(name))
+    }
+
+    /// Its folder is about to be deleted, so its keepers end.
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
     }
 
     pub fn duties(&self) -> Arc<Duties> {

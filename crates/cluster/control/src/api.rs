@@ -50,6 +50,8 @@ pub struct Restoration {
     pub asked_cpu: Option<Vec<String>>,
     pub seen_cpu: Option<Vec<String>>,
     pub is_stopped: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takeover: Option<crate::sites::Takeover>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -151,6 +153,7 @@ pub fn check_fixed_options(
         ));
     }
     check_known_options(fleet, service, new)?;
+    fleet.require_site(service.name, new.standby.filter(|_| new.standby != old.standby))?;
     if old.program.is_staged != new.program.is_staged {
         return Err(format!(
             "{} has just been staged or started by another command: try again",

@@ -1,6 +1,8 @@
 //! What an archive says to control daemons and to operators.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wire::ServiceId;
@@ -16,6 +18,11 @@ pub struct Report {
     pub behind: Behind,
     /// The services that it has points of, that are not among its duties, and that it doesn't know to have ended.
     pub open: Vec<ServiceId>,
+    /// A standby's: each copy has all that clients were told until so long ago.
+    #[serde(default)]
+    pub ages: BTreeMap<ServiceId, Duration>,
+    #[serde(default)]
+    pub titles: crate::titles::Report,
 }
 
 /// A control daemon's answer to a [`Report`].
@@ -24,12 +31,14 @@ pub struct Duties {
     /// Only the nodes, and the services that are to be archived.
     pub fleet: Fleet,
     pub networks: Vec<Network>,
-    /// Those of the open ones that have a tombstone, or a record without `--archive`.
+    /// Those of the open ones that have a tombstone, or a record without `--archive`, or for a standby without its name.
     pub ended: Vec<ServiceId>,
     /// By their DNS names.
     pub revoked: Vec<String>,
     /// The archive checks its own clock by it.
     pub time: Time,
+    #[serde(default)]
+    pub titles: crate::titles::Duties,
 }
 
 /// What `restore --list` shows of one name. Scripts depend on these fields.

@@ -3,6 +3,7 @@
 //! Every home has `cluster.toml` and `credentials/`. The one that made the cluster also has `authority/`,
 //! and issues the others; those that it issues for daemons also have `machine.toml`.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -23,6 +24,7 @@ const CLUSTER_FILE: &str = "cluster.toml";
 const MACHINE_FILE: &str = "machine.toml";
 /// It is there from `init` until this home has seen a service.
 const NEW_CLUSTER_FILE: &str = "new-cluster";
+const CREDENTIALS_FOLDER: &str = "credentials";
 const AUTHORITY_FOLDER: &str = "authority";
 
 /// Where a daemon listens unless it is told otherwise.
@@ -285,6 +287,15 @@ impl Home {
         Ok(cluster)
     }
 
+    /// What an issued folder with these files would have. Nothing is written to a disk.
+    pub fn in_files(files: &BTreeMap<String, String>) -> Result<(ClusterConfig, Credentials)> {
+        let file = |name: &str| files.get(name).cloned().with_context(|| format!("{name} is missing"));
+        let [authority, certificate, key] =
+            [Credentials::AUTHORITY_FILE, Credentials::CERTIFICATE_FILE, Credentials::KEY_FILE]
+                .map(|name| file(&format!("{CREDENTIALS_FOLDER}/{name}")));
+        Ok((toml::from_str(&file(CLUSTER_FILE)?)?, Credentials::from_pem(authority?, certificate?, key?)?))
+    }
+
     pub fn machine(&self) -> Result<MachineConfig> {
         self.read(MACHINE_FILE)
     }
@@ -307,7 +318,7 @@ impl Home {
     }
 
     pub fn credentials_folder(&self) -> PathBuf {
-        self.0.join("credentials")
+        self.0.join(CREDENTIALS_FOLDER)
     }
 
     /// If there is a link of this name, the cluster is reached from the network namespace that it leads to.

@@ -12,7 +12,8 @@
 //!
 //! - the data: [`health`] and [`fleet`]
 //! - pure functions of it: [`placement`], [`status`], [`events`] and [`overview`]
-//! - what is said: [`api`] to control daemons, [`agent`] to nodes, [`archiving`] and [`titles`] by archives, and [`tokens`] to new machines
+//! - what is said: [`api`] to control daemons, [`agent`] to nodes, [`archiving`] and [`titles`] by archives,
+//!   [`sites`] of other clusters, and [`tokens`] to new machines
 //! - the ways to say it: [`https`], and to etcd [`store`], [`reporting`] and [`membership`]
 
 #![forbid(unsafe_code)]
@@ -42,6 +43,7 @@ pub mod reporting;
 pub mod routes;
 mod runtime;
 pub mod secret;
+pub mod sites;
 pub mod size;
 pub mod status;
 pub mod store;

@@ -92,6 +92,15 @@ pub struct ServiceStatus {
     /// Why it gets no points just now.
     #[serde(default)]
     pub archive_trouble: Option<String>,
+    /// Its `--standby`.
+    #[serde(default)]
+    pub standby: Option<model::SiteName>,
+    /// The most that a takeover would lose, if that site is known to have a copy.
+    #[serde(default)]
+    pub standby_age_seconds: Option<u64>,
+    /// Why that copy gets no newer just now.
+    #[serde(default)]
+    pub standby_trouble: Option<String>,
 }
 
 /// Whether a program does its work. A service's [`State`] is about its copies.
@@ -282,6 +291,11 @@ impl ServiceStatus {
             labels: service.labels.clone(),
             archive_seconds: service.archive.map(|it| it.as_secs()),
             archive_trouble: fleet.archive_trouble(service, Time::now()),
+            standby: service.standby,
+            standby_age_seconds: fleet
+                .standby_age(service, Time::now())
+                .map(|it| it.as_millis().div_ceil(1000) as u64),
+            standby_trouble: fleet.standby_trouble(service, Time::now()),
             name: service.name,
             address: service.address,
             state,

@@ -53,7 +53,8 @@ pub struct Claim {
     pub claimant: u64,
 }
 
-type Files = BTreeMap<String, String>;
+/// By their paths in the folder.
+pub type Files = BTreeMap<String, String>;
 
 impl Token {
     /// Seals a folder that has just been issued.
@@ -74,13 +75,17 @@ impl Token {
         blake3::Hash::from(blake3::derive_key("understudy join token id", &self.secret)).to_string()
     }
 
-    /// Uses the token up, and fills `home`.
-    pub async fn redeem(&self, home: &Home) -> Result<()> {
+    /// Uses the token up.
+    pub async fn fetch(&self) -> Result<Files> {
         let mut sealed = self.claim().await.with_context(|| format!("{} can't join", self.holder))?;
         let (key, nonce) = self.key();
         let opened = key.open_in_place(nonce, Aad::empty(), &mut sealed).ok();
-        let files: Files =
-            serde_json::from_slice(opened.context("whoever answered is not this token's cluster")?)?;
+        Ok(serde_json::from_slice(opened.context("whoever answered is not this token's cluster")?)?)
+    }
+
+    /// The same, and fills `home`.
+    pub async fn redeem(&self, home: &Home) -> Result<()> {
+        let files = self.fetch().await?;
         // A folder counts as a cluster's once it has the first of these.
         for (name, contents) in files.iter().rev() {
             ensure!(
@@ -108,7 +113,10 @@ impl Token {
                 {
                     continue;
                 }
-                Ok(Err(Failure::Refused(reason))) => bail!("{reason}: make another with `understudy token`"),
+                Ok(Err(Failure::Refused(reason))) => {
+                    let command = if self.holder.role() == Role::Site { "site add" } else { "token" };
+                    bail!("{reason}: make another with `understudy {command}`")
+                }
                 Ok(Err(cause)) => trouble = format!("{address}: {cause}"),
                 Err(_) => trouble = format!("{address} is silent"),
             }

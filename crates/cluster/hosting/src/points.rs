@@ -24,6 +24,9 @@ pub struct Request {
     pub wants_digest: bool,
     /// A backup whose copy is younger than the last point refuses, since its step would have the whole state.
     pub is_choosy: bool,
+    /// The standby that asks, unless the cluster's own archive does. The node fills it in, from the caller's certificate.
+    #[serde(default)]
+    pub site: Option<model::SiteName>,
 }
 
 /// What the archive has already.

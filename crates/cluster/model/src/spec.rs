@@ -86,6 +86,11 @@ impl ServiceSpec {
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
 
+    /// Whether the archive of that standby, or else the cluster's own, may take its points.
+    pub fn is_given_to(&self, site: Option<crate::SiteName>) -> bool {
+        site.map_or(self.archive.is_some(), |site| self.standby == Some(site))
+    }
+
     /// How much of its history is kept by whoever takes its points, if anyone may.
     pub fn history_kept(&self) -> Option<Duration> {
         self.archive.or(self.standby.map(|_| KEPT_AT_A_STANDBY))

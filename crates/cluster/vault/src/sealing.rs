@@ -20,6 +20,7 @@ const COMPRESSION: i32 = 1;
 type Secret = [u8; 32];
 
 /// What an operator's key file has.
+#[derive(Clone)]
 pub struct Key(Vec<u8>);
 
 impl Key {

@@ -7,6 +7,10 @@
 pub enum Point {
     /// A command that reads a service at one instant has its first commit, and has yet to ask for a copy.
     InstantChosen,
+    /// A takeover has saved its marks, and has yet to start anything.
+    TakeoverMarked,
+    /// Its services are live, and it has yet to tell the archive.
+    TakeoverLive,
 }
 
 // Lets a test hit a moment without sleeping. Off because the process stands still until it is woken. Turn it on only

@@ -322,15 +322,22 @@ pub fn await_flow(load: &Load, seconds: u64) {
 
 /// Starts `command`, and calls `strike` while that stands still at `point`.
 #[track_caller]
-pub fn strike_at(point: Point, mut command: Command, strike: impl FnOnce()) -> Child {
+pub fn strike_at(point: Point, command: Command, strike: impl FnOnce()) -> Child {
+    let child = stop_at(point, command);
+    strike();
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    child
+}
+
+/// Starts `command`, and returns once that stands still at `point`.
+#[track_caller]
+pub fn stop_at(point: Point, mut command: Command) -> Child {
     let child = command.env(stops::VARIABLE, format!("{point:?}")).spawn().unwrap();
     let pid = Pid::from_child(&child);
     let options =
         WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let look = || waitid(WaitId::Pid(pid), options).unwrap().map(|status| status.stopped());
     assert_eq!(await_value(look, Option::is_some), Some(true), "it has ended before {point:?}");
-    strike();
-    kill_process(pid, Signal::CONT).unwrap();
     child
 }
 

@@ -12,7 +12,7 @@ use wire::{Identity, Role, ServiceName};
 
 use super::exports::reader;
 use super::replicas::SLOW_TIMEOUT;
-use super::{CALL_TIMEOUT, CONNECT_TIMEOUT, Cluster, Particulars, within};
+use super::{CALL_TIMEOUT, CONNECT_TIMEOUT, Cluster, Origin, Particulars, within};
 use crate::archiving::Listing;
 use crate::fleet::archives::Archive;
 use crate::fleet::{Fleet, Service};
@@ -23,21 +23,23 @@ use crate::time::Time;
 #[derive(Clone)]
 pub struct ArchivedPoint {
     archive: (Identity, SocketAddr),
+    origin: Option<Origin>,
     pub time: Time,
     pub particulars: Particulars,
 }
 
 /// Those that have answered, and why the others have not.
-type Answers<T> = (Vec<((Identity, SocketAddr), T)>, Vec<anyhow::Error>);
+pub(super) type Answers<T> = (Vec<((Identity, SocketAddr), T)>, Vec<anyhow::Error>);
 
 impl Cluster {
     /// What each archive that answers has of a name, and why the others don't.
     pub async fn archived(
         &self,
         fleet: &Fleet,
+        origin: Option<Origin>,
         name: ServiceName,
     ) -> Result<(Vec<(Identity, Listing)>, Vec<anyhow::Error>)> {
-        let (answers, failures) = self.ask_archives(fleet, name, "listing", &()).await?;
+        let (answers, failures) = self.ask_archives(fleet, origin, name, "listing", &()).await?;
         Ok((answers.into_iter().map(|((archive, _), listing)| (archive, listing)).collect(), failures))
     }
 
@@ -45,16 +47,18 @@ impl Cluster {
     pub async fn choose_point(
         &self,
         fleet: &Fleet,
+        origin: Option<Origin>,
         name: ServiceName,
         at: Option<Time>,
     ) -> Result<ArchivedPoint> {
-        let (answers, failures) = self.ask_archives(fleet, name, "choice", &at).await?;
+        let (answers, failures) = self.ask_archives(fleet, origin, name, "choice", &at).await?;
         // One that is silent may have a later point.
         if let Some(silence) = failures.into_iter().find(|it| at.is_none() && is_silence(it)) {
             return Err(silence.context("can't tell which point is the latest: name a time with --at"));
         }
         let points = answers.into_iter().map(|(archive, (time, particulars))| ArchivedPoint {
             archive,
+            origin,
             time,
             particulars,
         });
@@ -67,7 +71,7 @@ impl Cluster {
         service.archive?;
         let outcome = match fleet.archive_trouble(service, Time::now()).filter(|_| fleet.archives.len() < 2) {
             Some(trouble) => Err(anyhow!(trouble)),
-            None => self.ask_archives(fleet, service.name, "point", &service.id).await,
+            None => self.ask_archives(fleet, None, service.name, "point", &service.id).await,
         };
         let note = |error| {
             (self.show_note)(service.name, &format!("has only earlier points in the archive: {error:#}"))
@@ -81,7 +85,7 @@ impl Cluster {
         name: ServiceName,
         point: &ArchivedPoint,
     ) -> Result<impl Read + Send + use<>> {
-        let (route, request) = (format!("/v1/histories/{name}/export"), serde_json::to_vec(&point.time)?);
+        let (route, request) = (route(point.origin, name, "export"), serde_json::to_vec(&point.time)?);
         // It first loads the whole state, in its turn. The connection notices if its machine dies meanwhile.
         let body = self.archive(point.archive).await?.send(Method::POST, &route, request.into()).await?;
         Ok(reader(point.archive.0, body, SLOW_TIMEOUT))
@@ -91,6 +95,7 @@ impl Cluster {
     async fn ask_archives<T: DeserializeOwned>(
         &self,
         fleet: &Fleet,
+        origin: Option<Origin>,
         name: ServiceName,
         question: &str,
         request: &impl Serialize,
@@ -99,7 +104,27 @@ impl Cluster {
             !fleet.archives.is_empty(),
             "this cluster has no archive: name a folder of backups with --from, or see `understudy issue archive`"
         );
-        let route = &format!("/v1/histories/{name}/{question}");
+        let (answers, mut failures) =
+            self.ask_each_archive(fleet, origin, &route(origin, name, question), request).await;
+        match answers.is_empty() {
+            true => Err(failures
+                .drain(..)
+                .next()
+                .unwrap_or_else(|| anyhow!("that archive has just been revoked"))),
+            false => Ok((answers, failures)),
+        }
+    }
+
+    /// With an `origin`, only the one that has its copies.
+    pub(super) async fn ask_each_archive<T: DeserializeOwned>(
+        &self,
+        fleet: &Fleet,
+        origin: Option<Origin>,
+        route: &str,
+        request: &impl Serialize,
+    ) -> Answers<T> {
+        let asked =
+            fleet.archives.iter().filter(|(name, _)| origin.is_none_or(|it| it.archive.0.name() == *name));
         let ask = async |(name, archive): (&String, &Archive)| {
             let archive = (Identity::new(Role::Archive, name)?, archive.address);
             let answer =
@@ -107,21 +132,30 @@ impl Cluster {
             anyhow::Ok((archive, answer?))
         };
         let (mut answers, mut failures) = (Vec::new(), Vec::new());
-        for outcome in join_all(fleet.archives.iter().map(ask)).await {
+        for outcome in join_all(asked.map(ask)).await {
             match outcome {
                 Ok(answer) => answers.push(answer),
                 Err(failure) => failures.push(failure),
             }
         }
         failures.sort_by_key(is_silence);
-        if answers.is_empty() { Err(failures.remove(0)) } else { Ok((answers, failures)) }
+        (answers, failures)
     }
 
-    async fn archive(&self, (archive, address): (Identity, SocketAddr)) -> Result<Connection, Failure> {
+    pub(super) async fn archive(
+        &self,
+        (archive, address): (Identity, SocketAddr),
+    ) -> Result<Connection, Failure> {
         let connect = async { Ok(Connection::open(&self.credentials, address, archive.dns_name()).await?) };
         let unreachable = |cause| anyhow!("can't reach the {archive} at {address}: {cause}").into();
         within(CONNECT_TIMEOUT, connect).await.map_err(unreachable)
     }
+}
+
+/// With an `origin`, the name is that of another site's service.
+fn route(origin: Option<Origin>, name: ServiceName, question: &str) -> String {
+    let site = origin.map_or(String::new(), |it| format!("/sites/{}", it.site));
+    format!("/v1{site}/histories/{name}/{question}")
 }
 
 fn is_silence(failure: &anyhow::Error) -> bool {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::body::{Body, Bytes};
+use axum::http::Method;
 use futures::{Stream, TryStreamExt, stream};
 use image::BlobStore;
 use image::bundle::Header;
@@ -152,17 +153,7 @@ impl Cluster {
         blobs: &BlobStore,
         done: impl FnMut(Launched),
     ) -> Result<()> {
-        let mut admission = Admission { is_import: true, ..self.new_admission() };
-        for &Import { name, address, reserve, ref header, ref restoration, .. } in imports {
-            let mut spec = header.spec.clone();
-            if let Some(restoration) = restoration {
-                spec.program.cpu_features.clone_from(&restoration.asked_cpu);
-                admission.restorations.insert(name, restoration.clone());
-            }
-            let (id, digest) = (ServiceId(rand::random()), SpecDigest::of(&spec));
-            admission.specs.insert(digest.clone(), spec);
-            admission.services.push(Wanted { id, name, spec: digest, reserve, address });
-        }
+        let admission = self.admission_of(imports);
         let imports = BTreeMap::from_iter(imports.iter().map(|it| (it.name, it)));
         let upload = async |founder: &mut Connection, service: &Service| {
             let Import { header, snapshot, length, .. } = imports[&service.name];
@@ -181,5 +172,29 @@ impl Cluster {
             within(limit, founder.upload("/v1/imports", body)).await
         };
         Self { patience: STUCK_AFTER, ..self.clone() }.start(&admission, upload, done).await
+    }
+
+    /// Fails if the cluster would refuse them, or has no room for their states. It changes nothing.
+    pub async fn try_import(&self, imports: &[Import]) -> Result<()> {
+        let mut admission = self.admission_of(imports);
+        for (wanted, import) in admission.services.iter_mut().zip(imports) {
+            wanted.reserve = wanted.reserve.max(import.length);
+        }
+        self.decide(Method::POST, "/v1/trials", &admission).await
+    }
+
+    fn admission_of(&self, imports: &[Import]) -> Admission {
+        let mut admission = Admission { is_import: true, ..self.new_admission() };
+        for &Import { name, address, reserve, ref header, ref restoration, .. } in imports {
+            let mut spec = header.spec.clone();
+            if let Some(restoration) = restoration {
+                spec.program.cpu_features.clone_from(&restoration.asked_cpu);
+                admission.restorations.insert(name, restoration.clone());
+            }
+            let (id, digest) = (ServiceId(rand::random()), SpecDigest::of(&spec));
+            admission.specs.insert(digest.clone(), spec);
+            admission.services.push(Wanted { id, name, spec: digest, reserve, address });
+        }
+        admission
     }
 }

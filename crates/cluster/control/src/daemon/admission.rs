@@ -25,11 +25,27 @@ pub async fn admit(
     State(api): State<Api>,
     Json(admission): Json<Admission>,
 ) -> Result<Json<Vec<Service>>, Failure> {
+    decide(&api, &admission, false).await.map(Json)
+}
+
+/// Refuses as [`admit`] would, and admits nothing.
+pub async fn try_out(State(api): State<Api>, Json(admission): Json<Admission>) -> Result<Json<()>, Failure> {
+    decide(&api, &admission, true).await.map(|_| Json(()))
+}
+
+async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<Service>, Failure> {
     let view = api.view().await?;
     let (mut mirror, network) = (view.mirror.clone(), api.service_network);
-    let is_clear = |mirror: &Mirror| addresses::awaited(mirror, &admission, network).is_none();
+    let is_clear = |mirror: &Mirror| addresses::awaited(mirror, admission, network).is_none();
     let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
-    view.change(None, |mirror, changes| place(&admission, mirror, &api, changes)).await.map(Json)
+    let placed = view.change(None, |mirror, changes| {
+        let placed = place(admission, mirror, api, changes);
+        if is_trial {
+            changes.discard();
+        }
+        placed
+    });
+    placed.await
 }
 
 fn place(
@@ -78,8 +94,15 @@ fn place(
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
         let former_standby = fleet.rebind(*name, old, contents.standby).map_err(Failure::Refused)?;
-        if contents.program.is_staged {
+        let takeover = restoration.and_then(|it| it.takeover);
+        takeover
+            .map_or(Ok(()), |it| mirror.ledger(it.site, *name).admit(*name, it))
+            .map_err(Failure::Refused)?;
+        if contents.program.is_staged || contents.standby.is_some() {
             fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
+            fleet.require_site(*name, contents.standby).map_err(Failure::Refused)?;
+        }
+        if contents.program.is_staged {
             api.parts.borrow().with_gateways(&fleet.gateways).require_staging(*name)?;
         } else if old.is_some_and(Service::is_staged) {
             return Err(Failure::Refused(format!(
@@ -117,7 +140,7 @@ fn place(
             History { created: Time::now(), command: admission.command, ..History::default() },
         );
         history.note_limits(contents);
-        history.restored_from = restoration.map(|it| it.backup);
+        (history.restored_from, history.takeover) = (restoration.map(|it| it.backup), takeover);
         let service = Service {
             id,
             name,

@@ -1,10 +1,15 @@
 //! The control plane's part in the archive: it tells each archive its duties, and records how that is doing.
+//!
+//! A standby site's archive is one of them, whose duties are the services that name that site.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use model::RecordState;
 use model::bounds::{MOST_LETTERS, printable};
+use model::{RecordState, SiteName};
 use wire::{Identity, ServiceId};
 
 use super::api::Api;
@@ -12,13 +17,17 @@ use super::mirror::Mirror;
 use super::networks;
 use crate::archiving::{Duties, Report};
 use crate::fleet::archives::{Archive, Behind, HEARD_EVERY};
+use crate::fleet::sites::Site;
 use crate::fleet::{Fleet, Service};
-use crate::https::Failure;
+use crate::https::{Failure, revoked};
 use crate::store::{self, keys};
 use crate::time::Time;
 
 /// They keep an archive's record small, though each service have a reason of its own.
 const MOST_REASONS: usize = 64;
+/// The ages of so many of a standby's copies are written in so long.
+const AGES_AT_A_TIME: usize = 250;
+const AGES_EVERY: Duration = Duration::from_secs(1);
 
 pub fn routes(api: Api) -> Router {
     Router::new()
@@ -29,28 +38,59 @@ pub fn routes(api: Api) -> Router {
 
 async fn report(
     State(api): State<Api>,
-    Extension(archive): Extension<Identity>,
-    Json(Report { address, behind, mut open }): Json<Report>,
+    Extension(caller): Extension<Identity>,
+    Json(Report { address, behind, mut open, ages, titles }): Json<Report>,
 ) -> Result<Json<Duties>, Failure> {
     let (view, Json(networks)) = (api.view().await?, networks::list(State(api.clone())).await?);
-    let (record, is_news, fleet) = {
+    let site = caller.site();
+    let (write, fleet) = {
         let mirror @ Mirror { fleet, .. } = &*view.mirror.borrow();
-        let record = Archive { address, heard: Time::now(), behind: bounded(behind, fleet) };
-        let is_news = fleet.archives.get(archive.name()).is_none_or(|known| {
-            known.address != address
-                || known.behind.is_empty() != record.behind.is_empty()
-                || known.heard.0.abs_diff(record.heard.0) >= HEARD_EVERY.as_millis() as u64
-        });
-        open.retain(|id| has_ended(mirror, *id));
-        (record, is_news, to_archive(fleet))
+        let duties = to_archive(fleet, site);
+        let record = Archive { address, heard: Time::now(), behind: bounded(behind, &duties) };
+        let write = match site {
+            Some(site) => news_of_site(fleet.sites.get(&site), record, ages, &duties)
+                .map(|news| store::put(&keys::SITES.key(site), &news)),
+            None => is_news(fleet.archives.get(caller.name()), &record, HEARD_EVERY)
+                .then(|| store::put(&keys::ARCHIVES.key(caller.name()), &record)),
+        };
+        open.retain(|id| has_ended(mirror, *id, site));
+        (write, duties)
     };
-    if is_news {
-        view.session
-            .transact(Vec::new(), vec![store::put(&keys::ARCHIVES.key(archive.name()), &record)])
-            .await?;
+    if let Some(write) = write {
+        // A report that crosses a revocation must not bring the record back.
+        let is_unrevoked = store::unchanged(&keys::REVOKED.key(caller.dns_name()), 0);
+        let written = view.session.transact(vec![is_unrevoked], vec![write]).await?;
+        written.ok_or_else(|| revoked(caller))?;
     }
+    let titles = match site {
+        Some(site) => super::titles::exchange(&view, site, &titles).await?,
+        None => Default::default(),
+    };
     let revoked = view.credentials.revoked().holders().iter().map(Identity::dns_name).collect();
-    Ok(Json(Duties { fleet, networks, ended: open, revoked, time: Time::now() }))
+    Ok(Json(Duties { fleet, networks, ended: open, revoked, time: Time::now(), titles }))
+}
+
+fn is_news(known: Option<&Archive>, record: &Archive, every: Duration) -> bool {
+    known.is_none_or(|known| {
+        known.address != record.address
+            || known.behind.is_empty() != record.behind.is_empty()
+            || known.heard.0.abs_diff(record.heard.0) >= every.as_millis() as u64
+    })
+}
+
+/// Its record grows with the services, so a large one is written less often.
+fn news_of_site(
+    known: Option<&Site>,
+    record: Archive,
+    mut ages: BTreeMap<ServiceId, Duration>,
+    duties: &Fleet,
+) -> Option<Site> {
+    ages.retain(|id, _| duties.services.contains_key(id));
+    let every = (AGES_EVERY * (1 + ages.len() / AGES_AT_A_TIME) as u32).min(HEARD_EVERY);
+    let time = |age: Duration| Time(record.heard.0.saturating_sub(age.as_millis() as u64));
+    let copies = ages.into_iter().map(|(id, age)| (id, time(age))).collect();
+    is_news(known.and_then(|it| it.archive.as_ref()), &record, every)
+        .then_some(Site { archive: Some(record), copies })
 }
 
 fn bounded(behind: Behind, fleet: &Fleet) -> Behind {
@@ -65,19 +105,29 @@ fn bounded(behind: Behind, fleet: &Fleet) -> Behind {
     bounded
 }
 
+fn is_given(service: &Service, to: Option<SiteName>) -> bool {
+    to.map_or(service.archive.is_some(), |site| service.standby == Some(site))
+}
+
 /// A record that is missing shows nothing, and nor does one that the nodes are ahead of: etcd may have gone back.
-fn has_ended(mirror @ Mirror { fleet, .. }: &Mirror, id: ServiceId) -> bool {
+fn has_ended(mirror @ Mirror { fleet, .. }: &Mirror, id: ServiceId, site: Option<SiteName>) -> bool {
+    // The site may be lost before the standby has a point of the successor.
+    let is_unready_successor = |it: &Service| {
+        site.is_some() && it.state() != RecordState::Live && it.placement.standing.replaces.contains_key(&id)
+    };
     match fleet.services.get(&id) {
-        Some(service) => {
-            service.archive.is_none() && !fleet.is_behind_on(id) && !mirror.awaits_answers_on(id)
+        Some(service) => !is_given(service, site) && !fleet.is_behind_on(id) && !mirror.awaits_answers_on(id),
+        None => {
+            mirror.registry.listing.has_removed(id, 1)
+                && !fleet.ahead.contains_key(&id)
+                && !fleet.services.values().any(is_unready_successor)
         }
-        None => mirror.registry.listing.has_removed(id, 1) && !fleet.ahead.contains_key(&id),
     }
 }
 
-fn to_archive(fleet: &Fleet) -> Fleet {
+fn to_archive(fleet: &Fleet, site: Option<SiteName>) -> Fleet {
     let is_due =
-        |it: &&Service| it.archive.is_some() && it.state() == RecordState::Live && !it.intent.is_removal;
+        |it: &&Service| is_given(it, site) && it.state() == RecordState::Live && !it.intent.is_removal;
     let mut services: Vec<_> = fleet.services.values().filter(is_due).cloned().collect();
     services.iter_mut().for_each(Service::mask_specs);
     let nodes = services.iter().flat_map(Service::holders).collect::<std::collections::BTreeSet<_>>();

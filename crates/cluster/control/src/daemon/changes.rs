@@ -5,13 +5,14 @@ use std::net::Ipv4Addr;
 
 use anyhow::Result;
 use etcd_client::TxnOp;
-use model::Surviving;
+use model::{ServiceName, SiteName, Surviving};
 use records::{Claim, Machine, RecordState, Tombstone};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
 use crate::fleet::{CommandId, Fleet, Maintenance, Service, SpecDigest};
 use crate::keyring::Key;
+use crate::sites::Ledger;
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
@@ -63,6 +64,26 @@ impl Changes {
         let chosen =
             new.placement.standing.recovery_from_copy().filter(|it| it.of == old.id).map(|it| it.copy);
         self.step([self.writes_of(fleet, new), Self::removal_of(old, chosen)].concat());
+    }
+
+    /// A service that was taken over goes live with the entry in its ledger, or not at all.
+    pub fn put_taken_over(&mut self, fleet: &Fleet, service: &Service, site: SiteName, ledger: Ledger) {
+        let entry = store::put(&keys::TAKEOVERS.key(Ledger::key(site, service.name)), &ledger);
+        self.step([self.writes_of(fleet, service), vec![entry]].concat());
+    }
+
+    pub fn put_ledger(&mut self, site: SiteName, name: ServiceName, ledger: Ledger) {
+        self.step(vec![store::put(&keys::TAKEOVERS.key(Ledger::key(site, name)), &ledger)]);
+    }
+
+    /// Writes only the plan. No later decision is then made from a view that lacks what was written before.
+    pub fn touch(&mut self) {
+        self.step(Vec::new());
+    }
+
+    /// For a decision that was only tried.
+    pub fn discard(&mut self) {
+        self.transactions.clear();
     }
 
     pub fn note_command(&mut self, command: CommandId) {

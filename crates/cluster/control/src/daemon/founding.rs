@@ -12,6 +12,7 @@ use super::changes::Changes;
 use super::mirror::Mirror;
 use crate::fleet::{Fleet, Placement, Service};
 use crate::placement::{Planner, stragglers};
+use crate::sites::{Ledger, Takeover};
 
 /// For replicas that all run to form their group.
 const TIME_TO_FORM: Duration = Duration::from_secs(10);
@@ -178,7 +179,14 @@ pub fn advance(
     match step {
         Step::Wait => return,
         Step::GoLive => {
-            changes.put_service(fleet, &service.with_record(service.record().next(RecordState::Live)))
+            let live = service.with_record(service.record().next(RecordState::Live));
+            match service.history.takeover {
+                Some(Takeover { site, latest, .. }) => {
+                    let ledger = Ledger { used: Some(latest), ..mirror.ledger(site, service.name) };
+                    changes.put_taken_over(fleet, &live, site, ledger);
+                }
+                None => changes.put_service(fleet, &live),
+            }
         }
         Step::Discard => changes.remove_service(fleet, service),
         Step::StartOver => {

@@ -104,8 +104,9 @@ async fn shut_out(session: &Session, own: &Credentials, holder: Identity) -> Res
         session.transact(Vec::new(), vec![store::put(&key, &proof)]).await?;
         membership::remember_revoked(own, vec![(holder, Some(proof))])?;
     }
-    if holder.role() == Role::Archive {
-        session.transact(Vec::new(), vec![store::delete(&keys::ARCHIVES.key(holder.name()))]).await?;
+    if matches!(holder.role(), Role::Archive | Role::Site) {
+        let folder = if holder.role() == Role::Site { keys::SITES } else { keys::ARCHIVES };
+        session.transact(Vec::new(), vec![store::delete(&folder.key(holder.name()))]).await?;
     }
     let Some(machine) = machine_of(holder) else { return Ok(()) };
     let mut writes = Vec::from(keys::said_by(machine).map(|key| store::delete(&key)));

@@ -5,6 +5,7 @@ use super::commands::Commands;
 use crate::compat::v1::Stored;
 use crate::fleet::{Fleet, Service};
 use crate::reporting;
+use crate::sites::Ledger;
 use crate::store::{Change, Revision, keys};
 use anyhow::{Result, ensure};
 use records::{Claim, Digest, Fence, Machine, RecordState, Registry, Tombstone, Verdict, merge};
@@ -39,10 +40,15 @@ pub struct Mirror {
     vacated: BTreeMap<ServiceId, Ipv4Addr>,
     pub networks: BTreeMap<ipnet::Ipv4Net, ()>,
     pub backups: BTreeMap<wire::ServiceName, crate::api::LastBackup>,
+    pub takeovers: BTreeMap<String, Ledger>,
     pub commands: Commands,
 }
 
 impl Mirror {
+    pub fn ledger(&self, site: model::SiteName, name: wire::ServiceName) -> Ledger {
+        self.takeovers.get(&Ledger::key(site, name)).copied().unwrap_or_default()
+    }
+
     fn apply(&mut self, change: &Change, judge: &Credentials) -> Result<()> {
         self.hear_machines(change, judge);
         let (fleet, listing) = (&mut self.fleet, &mut self.registry.listing);
@@ -52,6 +58,8 @@ impl Mirror {
         change.apply(keys::VACATED.0, &mut self.vacated)?;
         change.apply(keys::ARCHIVES.0, &mut fleet.archives)?;
         change.apply(keys::TAKEN.0, &mut fleet.taken)?;
+        change.apply(keys::SITES.0, &mut fleet.sites)?;
+        change.apply(keys::TAKEOVERS.0, &mut self.takeovers)?;
         change.apply(keys::BACKUPS.0, &mut self.backups)?;
         change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {

@@ -32,6 +32,7 @@ mod recovery;
 mod resealing;
 mod revisions;
 mod secrets;
+mod sites;
 mod titles;
 mod upkeep;
 mod view;

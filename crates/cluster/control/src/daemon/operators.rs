@@ -2,7 +2,7 @@
 
 use super::api::Api;
 use super::view::View;
-use super::{admission, backups, machines, networks, reclaiming, recovery, revisions, secrets};
+use super::{admission, backups, machines, networks, reclaiming, recovery, revisions, secrets, sites};
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
@@ -17,6 +17,7 @@ pub fn for_viewers(api: Api) -> Router {
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
         .route("/v1/fleet", get(fleet_for).post(fleet_for))
         .route("/v1/networks", get(networks::list))
+        .route("/v1/takeovers", get(sites::ledgers))
         .with_state(api)
 }
 
@@ -25,6 +26,9 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/services", post(admission::admit))
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
+        .route("/v1/trials", post(admission::try_out))
+        .route("/v1/sites", post(sites::add))
+        .route("/v1/takeovers", delete(sites::undo))
         .route("/v1/verdicts", post(super::probations::judge))
         .route("/v1/commands", post(announce))
         .route("/v1/recoveries", post(recovery::order))

@@ -34,13 +34,22 @@ impl Fleet {
         if self.archives.is_empty() {
             return Some("no archive has joined: see `understudy issue archive`".to_owned());
         }
-        self.archives.iter().find_map(|(name, archive)| {
-            if now.since(archive.heard) > 3 * HEARD_EVERY {
-                return Some(format!("the archive {name} has been silent since {}", archive.heard));
-            }
-            let (why, _) = archive.behind.iter().find(|(_, services)| services.contains(&service))?;
-            Some(format!("the archive {name} is behind: {why}"))
-        })
+        let trouble = |(name, archive): (_, &Archive)| {
+            archive.trouble(Some(service), now).map(|why| format!("the archive {name} {why}"))
+        };
+        self.archives.iter().find_map(trouble)
+    }
+}
+
+impl Archive {
+    /// Why it gets no points of any service, or of this one: the rest of a sentence about it.
+    pub(super) fn trouble(&self, service: Option<ServiceId>, now: Time) -> Option<String> {
+        if now.since(self.heard) > 3 * HEARD_EVERY {
+            return Some(format!("has been silent since {}", self.heard));
+        }
+        let (why, _) =
+            self.behind.iter().find(|(_, services)| service.is_some_and(|it| services.contains(&it)))?;
+        Some(format!("is behind: {why}"))
     }
 }
 

@@ -7,6 +7,7 @@ mod node;
 pub mod parts;
 mod probation;
 mod service;
+pub mod sites;
 mod titles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +42,8 @@ pub struct Fleet {
     /// The names that each standby site has taken over, as it has last said.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub taken: BTreeMap<model::SiteName, BTreeSet<ServiceName>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sites: BTreeMap<model::SiteName, sites::Site>,
     pub services: BTreeMap<ServiceId, Service>,
     /// Of the nodes that are alive. A node's reports vanish with its lease.
     pub reports: BTreeMap<NodeId, Reports>,
@@ -185,6 +188,10 @@ impl Fleet {
             let kept = reports.iter().filter(|(id, _)| whole || is_kept(id));
             (node, kept.map(|(id, report)| (*id, report.clone())).collect())
         };
+        let narrow_site = |(&name, site): (&model::SiteName, &sites::Site)| {
+            let copies = services.keys().filter_map(|id| Some((*id, *site.copies.get(id)?)));
+            (name, sites::Site { archive: site.archive.clone(), copies: copies.collect() })
+        };
         let disputes = self.disputes.iter().filter(|(id, _)| is_kept(id));
         Self {
             revoked: self.revoked.clone(),
@@ -196,6 +203,7 @@ impl Fleet {
             maintained: self.maintained.clone(),
             gateways: self.gateways.clone(),
             archives: self.archives.clone(),
+            sites: self.sites.iter().map(narrow_site).collect(),
             taken: self.taken.clone(),
             reports: self.reports.iter().map(narrow).collect(),
             services,

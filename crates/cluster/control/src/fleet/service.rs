@@ -91,6 +91,9 @@ pub struct History {
     /// The time of the backup that it has gone on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_from: Option<Time>,
+    /// If it has gone on from another site's copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takeover: Option<crate::sites::Takeover>,
     /// While it is suspended for a restore: what its successor is to be, but for the id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<Box<Service>>,

@@ -130,7 +130,7 @@ pub struct Routes {
     pub for_onlookers: Router,
     /// For control daemons alone.
     pub for_control_daemons: Router,
-    /// For archives alone.
+    /// For archives alone: the cluster's own, and those of its standby sites.
     pub for_archives: Router,
     /// For nodes and gateways alone.
     pub for_members: Option<Router>,
@@ -161,7 +161,7 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
                 (Role::Viewer, _) => for_viewers,
                 (Role::Monitor, _) => for_onlookers,
                 (Role::Control, _) => for_control_daemons,
-                (Role::Archive, _) => for_archives,
+                (Role::Archive | Role::Site, _) => for_archives,
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),
             };
@@ -179,7 +179,8 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
 
 pub fn revoked(holder: Identity) -> Failure {
     let role = holder.role();
-    Failure::Refused(format!("{holder} has been revoked: use `understudy issue {role}` with a new name"))
+    let command = if role == Role::Site { "site add".to_owned() } else { format!("issue {role}") };
+    Failure::Refused(format!("{holder} has been revoked: use `understudy {command}` with a new name"))
 }
 
 /// Serves `routes` to anyone, without TLS, and to nobody for long.

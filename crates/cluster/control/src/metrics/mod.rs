@@ -168,6 +168,10 @@ pub fn of_control(
     scrape.add("service_backup_interval_seconds", "Its `backup --every`, or else a day.", intervals);
     let lapses = services.iter().map(|it| (labels(it), flag(it.archive_trouble.is_some())));
     scrape.add("service_archive_behind", "Whether it has `--archive`, and gets no points.", lapses);
+    let lapses = services.iter().map(|it| (labels(it), flag(it.standby_trouble.is_some())));
+    scrape.add("service_standby_behind", "Whether it has `--standby`, and that site gets no points.", lapses);
+    let ages = services.iter().filter_map(|it| Some((labels(it), Gauge(it.standby_age_seconds?))));
+    scrape.add("service_standby_age_seconds", "The age of its standby's copy, if that has one.", ages);
 
     let nodes = NodeStatus::all(fleet);
     let labels = |node: &NodeStatus| vec![("node", node.name.to_string())];

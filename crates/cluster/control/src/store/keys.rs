@@ -37,6 +37,10 @@ pub const BACKUPS: Folder = Folder("understudy/fleet/backups/");
 pub const ARCHIVES: Folder = Folder("understudy/fleet/archives/");
 /// By standby site: the names that it has taken over.
 pub const TAKEN: Folder = Folder("understudy/fleet/taken/");
+/// The standbys, by name.
+pub const SITES: Folder = Folder("understudy/fleet/sites/");
+/// The [ledgers](crate::sites::Ledger) of what this cluster has taken over.
+pub const TAKEOVERS: Folder = Folder("understudy/fleet/takeovers/");
 pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
 pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");

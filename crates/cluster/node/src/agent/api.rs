@@ -80,33 +80,42 @@ impl Agent {
 
     async fn ask_for_archive<T: Send + 'static>(
         &self,
-        id: String,
+        (caller, id): (Identity, String),
         call: impl FnOnce(&crate::Node, ServiceId) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let service = id.parse()?;
-        self.ask(move |node| node.require_archived(service).and_then(|()| call(node, service))).await
+        self.ask(move |node| node.require_archived(service, caller.site()).and_then(|()| call(node, service)))
+            .await
     }
 }
 
-async fn commit_for_point(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Position> {
-    Ok(Json(agent.ask_for_archive(id, crate::Node::commit).await?))
+async fn commit_for_point(
+    State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
+    Path(id): Path<String>,
+) -> Answer<Position> {
+    Ok(Json(agent.ask_for_archive((caller, id), crate::Node::commit).await?))
 }
 
 async fn point(
     State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
     Path(id): Path<String>,
     Json(request): Json<hosting::points::Request>,
 ) -> Result<Body, Failure> {
-    let point = agent.ask_for_archive(id, move |node, service| node.point(service, request)).await?;
+    let request = hosting::points::Request { site: caller.site(), ..request };
+    let point =
+        agent.ask_for_archive((caller, id), move |node, service| node.point(service, request)).await?;
     Ok(https::body_from(agent.node.in_turns(point)))
 }
 
 async fn blob_of_point(
     State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
     Path(id): Path<String>,
     Json(blob): Json<ContentHash>,
 ) -> Result<Body, Failure> {
-    let blob = agent.ask_for_archive(id, move |node, service| node.blob_of(service, blob)).await?;
+    let blob = agent.ask_for_archive((caller, id), move |node, service| node.blob_of(service, blob)).await?;
     Ok(https::body_from(agent.node.in_turns(blob)))
 }
 

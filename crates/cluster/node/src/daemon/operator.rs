@@ -63,9 +63,10 @@ impl Node {
     }
 
     /// An archive may read only the services that an operator has given to it.
-    pub fn require_archived(&self, service: ServiceId) -> Result<()> {
+    pub fn require_archived(&self, service: ServiceId, site: Option<model::SiteName>) -> Result<()> {
         let assignment = self.0.hosted(service)?.assignment();
-        ensure!(assignment.spec.archive.is_some(), "{} has no --archive", assignment.name);
+        let option = site.map_or("--archive".to_owned(), |site| format!("--standby {site}"));
+        ensure!(assignment.spec.is_given_to(site), "{} has no {option}", assignment.name);
         Ok(())
     }
 

@@ -30,7 +30,7 @@ impl Service {
         ensure!(!self.assignment.intent.is_removal, "it is being removed");
         ensure!(revision <= self.assignment.intent.revision, "{node} has yet to hear of its last change");
         let spec =
-            records::spec(image).filter(|it| it.history_kept().is_some() && !records::is_stopping(image));
+            records::spec(image).filter(|it| it.is_given_to(request.site) && !records::is_stopping(image));
         let spec = spec.context("it is starting, stopping or being updated")?;
 
         let position = Position { term: mark.term, index: image.settled_index() };

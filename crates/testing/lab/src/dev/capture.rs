@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use control::home::DEFAULT_SERVICE_NETWORK;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Lab, Machine, Target};
+use super::{Lab, Target};
 
 const HEADERS: u32 = 96;
 const WHOLE_PACKETS: u32 = 2048;

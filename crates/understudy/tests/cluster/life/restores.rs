@@ -30,7 +30,7 @@ fn write_fleet(cluster: &TestCluster) {
     }
 }
 
-pub(super) fn increment(mut stream: &TcpStream) -> io::Result<usize> {
+pub fn increment(mut stream: &TcpStream) -> io::Result<usize> {
     stream.write_all(b"incr count\r\n")?;
     let line = BufReader::new(stream).lines().next().ok_or(io::ErrorKind::UnexpectedEof)??;
     Ok(line[1..].parse().unwrap())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::ops::RangeInclusive;
 
 use control::health::State;
 use control::home::Home;
@@ -60,8 +61,9 @@ fn ask(mut stream: &TcpStream, operation: Operation, key: u64) -> (Answer, Vec<u
     }
 }
 
-/// `record` is what the clients of the original were told, by its sequence numbers.
-fn assert_is_as_of(copy: &TcpStream, asked: Time, record: &BTreeMap<u64, Entry>) {
+/// `record` is what the clients of the original were told, by its sequence numbers. The moment is somewhere in `span`.
+pub fn assert_is_as_of(copy: &TcpStream, span: RangeInclusive<Time>, record: &BTreeMap<u64, Entry>) {
+    let (earliest, asked) = span.into_inner();
     let (first, _) = ask(copy, Operation::Count, 0);
     let reached = first.sequence.get() - 1;
     let link = |sequence| record.get(&sequence).and_then(|it| it.link.as_ref());
@@ -69,7 +71,7 @@ fn assert_is_as_of(copy: &TcpStream, asked: Time, record: &BTreeMap<u64, Entry>)
     let sure = reached.saturating_sub(unsure);
     assert!(link(sure).is_none_or(|it| it.wall_ns / 1_000_000 <= asked.0), "it is later than {asked}");
     let lacking = record.range(reached + 1..).map(|(_, it)| it.answered_us / 1000).min().unwrap();
-    assert!(lacking + 10_000 >= asked.0, "it lacks an answer of {}, for {asked}", Time(lacking));
+    assert!(lacking + 10_000 >= earliest.0, "it lacks an answer of {}, for {asked}", Time(lacking));
 
     let mut stamps = BTreeMap::<u64, Vec<u64>>::new();
     for (&sequence, entry) in record {
@@ -110,7 +112,7 @@ fn random_moments_of_a_service_under_load_come_back_though_nodes_and_the_archive
         let asked = Time(point.0 + seeded_random().random_range(0..5000));
         let asked = asked.min(Time(record.values().next_back().unwrap().answered_us / 1000 - 1)).max(point);
         cluster.ok(&format!("restore svc --at {asked} --as copy{number}"));
-        assert_is_as_of(&cluster.connect(&format!("copy{number}"), 7000), asked, &record);
+        assert_is_as_of(&cluster.connect(&format!("copy{number}"), 7000), asked..=asked, &record);
     }
     let bases = std::fs::read_dir(cluster.lab.disk(Machine::Archive(1)).join("histories/svc")).unwrap();
     assert_eq!(

@@ -76,7 +76,9 @@ impl Door {
             Kind::Node(_) | Kind::ReplicaLinks | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
-            Kind::Agent => &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control, Role::Archive],
+            Kind::Agent => {
+                &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control, Role::Archive, Role::Site]
+            }
             Kind::Control => &[
                 Role::Admin,
                 Role::Viewer,
@@ -85,6 +87,7 @@ impl Door {
                 Role::Node,
                 Role::Gateway,
                 Role::Archive,
+                Role::Site,
             ],
             Kind::EtcdPeers => &[Role::Etcd],
             Kind::EtcdClients => &[Role::Control, Role::Etcd, Role::Node, Role::Gateway],

@@ -55,8 +55,8 @@ fn only_the_control_plane_reaches_etcd_itself() {
     cluster.as_operator(async |_| {
         let lease = controllers_lease(&control).await?;
         assert_eq!(trespasses(&control, lease).await.len(), 9);
-        let people =
-            [Role::Admin, Role::Viewer, Role::Monitor, Role::Archive].map(|role| issue(&cluster, role));
+        let people = [Role::Admin, Role::Viewer, Role::Monitor, Role::Archive, Role::Site]
+            .map(|role| issue(&cluster, role));
         for holder in [&node, &gateway].into_iter().chain(&people) {
             assert_eq!(trespasses(holder, lease).await, [""; 0], "{}", holder.identity());
         }

@@ -1,0 +1,235 @@
+//! The other clusters for which this archive is the standby. Each has a folder like the archive's own, and a key there.
+//!
+//! ```text
+//! sites/SITE/access       how to reach that cluster, and the credentials that it has issued: sealed, as points are
+//! sites/SITE/titles       what has been taken over: see `titles`
+//! sites/SITE/histories/   and the rest of an archive's folder
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use control::client::Cluster;
+use control::home::{ClusterConfig, ClusterId, Home};
+use control::sites::{Followed, RENEWAL_FILE};
+use control::time::Time;
+use control::tokens::{Files, Token};
+use model::SiteName;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use vault::{Key, SealedFiles};
+use wire::{Credentials, Role};
+
+use crate::keeper::Keepers;
+use crate::shared::{Shared, lock};
+use crate::titles::Titles;
+
+const SITES: &str = "sites";
+const ACCESS: &str = "access";
+/// A site's folder has this name while it is being deleted.
+const REMOVED: &str = "_removed";
+
+pub struct Sites {
+    own: Arc<Shared>,
+    own_id: ClusterId,
+    home: Home,
+    key: Option<Key>,
+    address: SocketAddr,
+    /// With what is wrong with those that can't be opened. The others don't depend on them.
+    all: Mutex<BTreeMap<SiteName, Result<Arc<Site>, String>>>,
+    changing: tokio::sync::Mutex<()>,
+}
+
+pub struct Site {
+    pub shared: Arc<Shared>,
+    pub keepers: Keepers,
+    pub titles: Titles,
+    following: Mutex<Following>,
+}
+
+#[derive(Default)]
+struct Following {
+    cluster: Option<ClusterId>,
+    expires: Option<Time>,
+    tasks: JoinSet<()>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Access {
+    id: ClusterId,
+    config: ClusterConfig,
+    /// The authority, the certificate and the key.
+    pems: [String; 3],
+}
+
+impl Access {
+    fn of(files: &Files) -> Result<Self> {
+        let (config, credentials) = Home::in_files(files)?;
+        ensure!(credentials.identity().role() == Role::Site, "that token is not from `understudy site add`");
+        let pems = [credentials.authority_pem(), credentials.certificate_pem(), credentials.key_pem()];
+        Ok(Self { id: ClusterId::of(&credentials), config, pems: pems.map(str::to_owned) })
+    }
+
+    fn load(files: &SealedFiles) -> Result<Self> {
+        let piece =
+            files.read(files.path().join(ACCESS))?.next().context("its credentials are missing")??;
+        Ok(serde_json::from_slice(&piece)?)
+    }
+
+    fn save(&self, files: &SealedFiles) -> Result<()> {
+        let mut file = files.create()?;
+        file.push(&serde_json::to_vec(self)?)?;
+        file.name(&files.path().join(ACCESS))
+    }
+}
+
+impl Sites {
+    /// Goes on following those that were added before.
+    pub fn open(own: Arc<Shared>, home: &Home, key: Option<Key>, address: SocketAddr) -> Result<Self> {
+        let (own_id, home) = (own.cluster()?.id(), home.clone());
+        let sites = Self { own, own_id, home, key, address, all: Mutex::default(), changing: ().into() };
+        sites.delete_removed()?;
+        for name in vault::names_in(&sites.folder(), |name| name.parse::<SiteName>().ok())? {
+            let site = sites.open_site(name).map_err(|error| format!("{error:#}"));
+            match &site {
+                Ok(site) => sites.follow(name, site),
+                Err(why) => tracing::error!(site = %name, "{why}"),
+            }
+            lock(&sites.all).insert(name, site);
+        }
+        Ok(sites)
+    }
+
+    pub fn get(&self, name: SiteName) -> Result<Arc<Site>> {
+        let site = lock(&self.all).get(&name).cloned();
+        site.with_context(|| format!("this archive keeps no copies of {name}"))?.map_err(anyhow::Error::msg)
+    }
+
+    pub fn describe(&self) -> BTreeMap<SiteName, Followed> {
+        let describe = |site: Result<Arc<Site>, String>| match site {
+            Err(why) => Followed { trouble: Some(why), ..Followed::default() },
+            Ok(site) => {
+                let (heard, trouble) = site.shared.contact();
+                let (copies, taken) = (site.keepers.count_open(), site.titles.report().taken);
+                let Following { cluster, expires, .. } = *lock(&site.following);
+                Followed { cluster, expires, heard, trouble, copies, taken }
+            }
+        };
+        let all = lock(&self.all).clone();
+        all.into_iter().map(|(name, site)| (name, describe(site))).collect()
+    }
+
+    /// Or renews the credentials for one that is there. It waits for the disk, as [`Self::remove`] does.
+    pub async fn add(&self, name: SiteName, token: Token) -> Result<()> {
+        ensure!(token.holder.role() == Role::Site, "that token is not from `understudy site add`");
+        let _turn = self.changing.lock().await;
+        let is_known = lock(&self.all).contains_key(&name);
+        let known = is_known.then(|| self.get(name)).transpose()?;
+        let files = token.fetch().await?;
+        let access = Access::of(&files)?;
+        ensure!(access.id != self.own_id, "that token is this cluster's own: use it at the other site");
+        let site = match known {
+            Some(site) => {
+                let other = lock(&site.following).cluster.filter(|id| *id != access.id);
+                ensure!(
+                    other.is_none(),
+                    "{name} is another cluster here: choose another name, or first run `understudy site rm {name}`"
+                );
+                site
+            }
+            None => {
+                ensure!(
+                    !files.contains_key(RENEWAL_FILE),
+                    "{0} has joined that cluster before, and this archive doesn't know what it has taken over. If it has \
+                     that cluster under another name, give that. Otherwise add the standby there under a new name",
+                    token.holder
+                );
+                self.create_site(name)?
+            }
+        };
+        lock(&self.all).insert(name, Ok(site.clone()));
+        access.save(&site.shared.files)?;
+        self.follow(name, &site);
+        Ok(())
+    }
+
+    pub async fn remove(&self, name: SiteName) -> Result<()> {
+        let _turn = self.changing.lock().await;
+        let Some(site) = lock(&self.all).get(&name).cloned() else { return Ok(()) };
+        if let Ok(site) = site {
+            let mut tasks = std::mem::take(&mut lock(&site.following).tasks);
+            tasks.shutdown().await;
+            site.shared.close();
+        }
+        self.delete_removed()?;
+        fs::rename(self.folder().join(name.as_str()), self.folder().join(REMOVED))?;
+        lock(&self.all).remove(&name);
+        files::sync_folder(&self.folder())?;
+        self.delete_removed()
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.own.files.path().join(SITES)
+    }
+
+    fn delete_removed(&self) -> Result<()> {
+        let folder = self.folder().join(REMOVED);
+        if folder.try_exists()? {
+            fs::remove_dir_all(&folder).with_context(|| format!("can't delete {}", folder.display()))?;
+        }
+        Ok(())
+    }
+
+    /// The folder gets its name only once it has its marks, so none is ever opened without them.
+    fn create_site(&self, name: SiteName) -> Result<Arc<Site>> {
+        let (new, folder) = (self.folder().join(REMOVED), self.folder().join(name.as_str()));
+        self.delete_removed()?;
+        SealedFiles::open_or_create(&new, self.key.as_ref())?;
+        Titles::create(&new)?;
+        fs::rename(new, folder)?;
+        [&self.folder(), self.own.files.path()].into_iter().try_for_each(files::sync_folder)?;
+        self.open_site(name)
+    }
+
+    fn open_site(&self, name: SiteName) -> Result<Arc<Site>> {
+        let folder = self.folder().join(name.as_str());
+        let (files, titles) =
+            (SealedFiles::open_or_create(&folder, self.key.as_ref())?, Titles::open(&folder)?);
+        let shared = Arc::new(self.own.for_site(name, files, titles.clone()));
+        let keepers = Keepers::of_folder(shared.clone())?;
+        Ok(Arc::new(Site { shared, keepers, titles, following: Mutex::default() }))
+    }
+
+    /// Without credentials that are good, it gets no points. Its copies can still be taken over.
+    fn follow(&self, name: SiteName, site: &Site) {
+        let mut following = lock(&site.following);
+        let open = Access::load(&site.shared.files).and_then(|Access { id, config, pems }| {
+            following.cluster = Some(id);
+            let [authority, certificate, key] = pems;
+            Ok((config, Credentials::from_pem(authority, certificate, key)?))
+        });
+        let (config, credentials) = match open {
+            Ok(opened) => opened,
+            Err(error) => {
+                let error = anyhow!("{error:#}. Give it a new token, from `understudy site add`");
+                tracing::error!(site = %name, "{error}");
+                return site.shared.note_contact(Some(&error));
+            }
+        };
+        (following.expires, following.tasks) = (Some(credentials.expiry().into()), JoinSet::new());
+        site.shared.set_cluster(Cluster::of_archive(&self.home, config, credentials.clone()));
+        let (shared, keepers, address, titles) =
+            (site.shared.clone(), site.keepers.clone(), self.address, site.titles.clone());
+        following.tasks.spawn(async move { match titles.tell_nodes(credentials).await {} });
+        following.tasks.spawn(async move {
+            let Err(error) = crate::duties::follow(&shared, &keepers, address).await;
+            tracing::error!(site = %name, "no more points are taken: {error:#}");
+            shared.set_duties(Default::default());
+            shared.note_contact(Some(&error));
+        });
+    }
+}

@@ -1,0 +1,236 @@
+//! The standby's side: `site`, `--standby` and `takeover`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::{Command, Stdio};
+
+use control::archiving::Report;
+use control::https::Connection;
+use control::time::Time;
+use lab::dev::{Layout, Machine, Oddity};
+use lab::load::{Plan, read_history};
+use rand::Rng;
+use sabotage::stops::Point;
+use serde_json::{Value, json};
+use wire::{Authority, Identity, Role};
+
+use super::{FOR_GOOD, Sites, await_copy, copy_of, join};
+use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, seeded_random, stop_at};
+use crate::life::restores::increment;
+use crate::life::rewinds::assert_is_as_of;
+
+fn count(cluster: &TestCluster, name: &str) -> usize {
+    increment(&cluster.connect(name, 6379)).unwrap()
+}
+
+fn sites_of(cluster: &TestCluster) -> Value {
+    serde_json::from_str(&cluster.ok("site ls --json")).unwrap()
+}
+
+fn interrupt(mut command: Command, point: Point) {
+    command.stdout(Stdio::null());
+    let mut stopped = stop_at(point, command);
+    stopped.kill().and_then(|()| stopped.wait()).unwrap();
+}
+
+#[test]
+fn a_site_that_is_lost_under_load_is_taken_over_once_and_loses_at_most_ten_seconds() {
+    let sites @ Sites { east, west } = &Sites::joined();
+    fs::write(east.scratch("key"), "sesame").unwrap();
+    east.ok("secret set door key");
+    let target =
+        east.run_dispatch("svc", "--standby west --secret door:/key --env COLOUR=teal", "--heap 16M");
+    let history = east.scratch("history");
+    let load = east.load(&[target], Plan { history: Some(history.clone()), ..light_load() });
+    await_copy(west, "east", "svc");
+    west.ok("dev fault restart a1");
+    await_copy(west, "east", "svc");
+    let is_fresh = |age: Option<u64>| age.is_some_and(|seconds| seconds <= 10);
+    await_value(|| east.status("svc"), |it| is_fresh(it.standby_age_seconds) && it.standby_trouble.is_none());
+
+    load.wait_for_answers(seeded_random().random_range(1..5 * u64::from(light_load().rate))).unwrap();
+    let lost = Time::now();
+    sites.cut();
+    let cut = Time::now();
+    assert_unharmed(load);
+    east.ok("dev fault kill all");
+    west.ok("dev fault restart a1");
+    await_value(|| copy_of(west, "east", "svc"), |it| it["state"] == "ready");
+    assert!(west.ok("takeover --all --from east").contains("Nothing is changed"));
+    west.refused("takeover --all --from east --accept-loss", "--site-is-off");
+    assert!(west.services().is_empty() && copy_of(west, "east", "svc")["state"] == "ready");
+
+    let takeover = format!("takeover --all --from east {FOR_GOOD}");
+    interrupt(west.command(&takeover), Point::TakeoverMarked);
+    west.ok("dev fault restart a1");
+    await_value(|| copy_of(west, "east", "svc"), |it| it["state"] == "being_taken");
+    interrupt(west.command(&takeover), Point::TakeoverLive);
+    let entries = read_history(&history).unwrap().map(Result::unwrap);
+    let record = BTreeMap::from_iter(entries.map(|it| (it.link.as_ref().unwrap().sequence, it)));
+    assert_is_as_of(&west.connect("svc", 7000), lost..=cut, &record);
+    assert_eq!(west.status("svc").address, target.address.ip());
+    assert_eq!(west.ok("exec svc -- sh -c 'cat /key; echo $COLOUR'"), "sesameteal\n");
+    assert!(!west.ok("spec svc").contains("--standby"));
+
+    west.refused("takeover svc --from east --undo", "both sites would answer");
+    west.ok("rm svc");
+    assert!(west.ok(&takeover).contains("svc has been taken over already") && west.services().is_empty());
+}
+
+#[test]
+fn a_service_is_drilled_beside_a_namesake_taken_over_and_brought_back_with_all_its_answers() {
+    let Sites { east, west } = &Sites::joined();
+    east.run_redis("kv", "--standby west");
+    west.run_redis("kv", "--archive 1h --address 10.200.0.9");
+    assert_eq!([count(east, "kv"), count(east, "kv"), count(west, "kv")], [1, 2, 1]);
+    await_copy(west, "east", "kv");
+    west.refused("restore kv --site east", "understudy takeover");
+    west.ok("restore kv --site east --as drill --at 0s");
+    assert_eq!([count(west, "drill"), count(west, "kv")], [3, 2]);
+    west.refused(&format!("takeover kv --from east {FOR_GOOD}"), "a kv of its own");
+    west.ok("rm kv drill");
+
+    let address = east.status("kv").address;
+    assert!(west.ok(&format!("takeover kv --from east {FOR_GOOD}")).contains("east is not off"));
+    assert_eq!((count(west, "kv"), west.status("kv").address), (3, address));
+
+    join((east, "east"), (west, "west"));
+    west.ok("update kv --standby east");
+    await_value(|| east.status("kv").taken_over, |it| *it);
+    east.ok("rm kv");
+    assert_eq!(count(west, "kv"), 4);
+    await_copy(east, "west", "kv");
+    east.ok(&format!("takeover --all --from west {FOR_GOOD}"));
+    assert_eq!((count(east, "kv"), east.status("kv").address), (5, address));
+
+    west.ok("rm kv");
+    east.refused("update kv --standby west", "--undo");
+    west.ok("takeover --all --from east --undo");
+    west.refused(&format!("takeover kv --from east {FOR_GOOD}"), "given back");
+    await_value(|| east.command("update kv --standby west").output().unwrap(), |it| it.status.success());
+    await_copy(west, "east", "kv");
+    assert_eq!((count(east, "kv"), &copy_of(west, "east", "kv")["state"]), (6, &json!("ready")));
+}
+
+#[test]
+fn a_takeover_that_lacks_the_network_the_processor_or_the_room_is_refused_and_marks_nothing() {
+    let without_ia32 = |numbers: &[u16]| {
+        let oddity = Oddity { hidden_cpu_features: vec!["ia32".into()], ..Oddity::default() };
+        numbers.iter().map(|number| (Machine::Node(*number), oddity.clone())).collect()
+    };
+    let Sites { east, west } = &Sites::linked(
+        |layout| Layout { nodes: 4, oddities: without_ia32(&[4]), ..layout },
+        |layout| Layout { node_memory: Some(512 << 20), oddities: without_ia32(&[1, 2, 3]), ..layout },
+    );
+    east.refused("run early --standby west -- sleep 600", "no such site");
+    join((west, "west"), (east, "east"));
+    east.ok("network add 172.20.5.0/24");
+    let fleet = "outside --standby west --address 172.20.5.17 -- sleep 600\n\
+                 picky --standby west --cpu-features ia32 -- sleep 600\n\
+                 large --standby west --reserve 600M -- sleep 600\n\
+                 gone --standby west -- sleep 600\n";
+    fs::write(east.scratch("fleet"), fleet).unwrap();
+    east.ok("apply -f fleet");
+    east.refused("update gone --standby north", "no such site");
+    let copies =
+        || serde_json::from_str::<Vec<Value>>(&west.ok("takeover --all --from east --json")).unwrap();
+    await_value(copies, |all| all.len() == 4);
+    east.ok("rm gone");
+    await_value(copies, |all| all.len() == 3);
+
+    let refusals = [
+        ("outside", "network add"),
+        ("picky", "no node has: ia32"),
+        ("large", "doesn't fit"),
+        ("gone", "has been removed at east"),
+        ("unknown", "no copy of unknown"),
+        ("--all", "nothing is taken over"),
+    ];
+    for (name, why) in refusals {
+        west.refused(&format!("takeover {name} --from east {FOR_GOOD}"), why);
+    }
+    west.refused("takeover --all --from north", "no copies of a site north");
+    assert!(west.services().is_empty() && copies().iter().all(|it| it["state"] == "ready"));
+    west.ok("network add 172.20.5.0/24");
+    west.ok(&format!("takeover outside --from east {FOR_GOOD}"));
+    assert_eq!(west.status("outside").address.to_string(), "172.20.5.17");
+}
+
+#[test]
+fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
+    let Sites { east, west } = &Sites::linked(|layout| layout, |layout| layout);
+    let token = join((west, "west"), (east, "east"));
+    west.refused(&format!("site add other --token {token}"), "has been used");
+    east.ok("site add north");
+    east.ok("run given --standby west -- sleep 600");
+    east.ok("run kept --archive 1h -- sleep 600");
+    east.ok("update kept --standby north");
+    assert!(east.status("kept").standby_trouble.unwrap().contains("north has yet to join"));
+
+    let (fleet, authority) =
+        (east.fleet(), Authority::open(&east.lab.home().path().join("authority")).unwrap());
+    let own = authority.issue(Identity::new(Role::Site, "west").unwrap(), &[]).unwrap();
+    let ask = |machine: Machine, route: &str, request: Option<Value>| {
+        let (port, role) =
+            if machine == Machine::Control(1) { (7420, Role::Control) } else { (7401, Role::Node) };
+        east.as_operator(async |_| {
+            let mut daemon =
+                Connection::open(&own, (machine.address(), port).into(), role.dns_name()).await?;
+            let answer = match &request {
+                Some(request) => daemon.call::<Value>("POST".parse()?, route, request).await,
+                None => daemon.get(route).await,
+            };
+            Ok(answer.map_err(|failure| failure.to_string()))
+        })
+    };
+    let replica =
+        |name: &str| format!("/v1/replicas/{}", fleet.service_named(name.parse().unwrap()).unwrap().id);
+    let (given, kept) = (replica("given"), replica("kept"));
+    let primary = || crate::harness::machine(east.status("given").primary.unwrap());
+    await_value(|| ask(primary(), &format!("{given}/point"), None), Result::is_ok).unwrap();
+    let point = json!({"at_least": {"term": 1, "index": 1}, "wants_digest": false, "is_choosy": false, "site": "north"});
+    let blob = json!(state::ContentHash([0; 32]));
+    for (route, request) in [("point", None), ("point", Some(point)), ("point/blob", Some(blob))] {
+        let refusal = ask(Machine::Node(1), &format!("{kept}/{route}"), request);
+        assert_eq!(refusal, Err("kept has no --standby west".to_owned()));
+    }
+    for route in
+        [format!("{given}/record"), format!("{given}/logs/0"), "/v1/holdings".into(), "/metrics".into()]
+    {
+        assert_eq!(ask(Machine::Node(1), &route, None), Err(String::new()), "{route}");
+    }
+    for route in ["/v1/fleet", "/v1/secrets", "/v1/takeovers", "/metrics"] {
+        assert_eq!(ask(Machine::Control(1), route, None), Err(String::new()), "{route}");
+    }
+    let report = Report {
+        address: (west.lab.layout().address(Machine::Archive(1)), 7430).into(),
+        behind: Default::default(),
+        open: Vec::new(),
+        ages: Default::default(),
+        titles: Default::default(),
+    };
+    let duties = ask(Machine::Control(1), "/v1/archives", Some(json!(report))).unwrap();
+    let services = duties["fleet"]["services"].as_object().unwrap().values();
+    assert_eq!(Vec::from_iter(services.map(|it| it["name"].as_str().unwrap())), ["given"]);
+
+    let renewal = join((west, "west"), (east, "east"));
+    await_copy(west, "east", "given");
+    let audit = fs::read_to_string(west.lab.log(Machine::Archive(1))).unwrap();
+    assert!(audit.contains("/access") && [token, renewal].iter().all(|it| !audit.contains(&it[..40])));
+    assert!(!east.lab.home().issued_folder().exists());
+    west.refused(
+        &format!("site add twin --token {}", east.ok("site add west")),
+        "has joined that cluster before",
+    );
+
+    east.refused("site rm west", "the standby of given");
+    east.ok("site rm west --site-is-off");
+    assert!(ask(primary(), &format!("{given}/point"), None).unwrap_err().contains("has been revoked"));
+    assert!(east.status("given").standby_trouble.unwrap().contains("is no site"));
+    east.refused("site add west", "revoked");
+    await_value(|| sites_of(west), |it| it[0]["trouble"].as_str().is_some_and(|why| why.contains("revoked")));
+    west.refused("site rm east", "1 copies");
+    west.ok("site rm east --site-is-off");
+    assert_eq!((sites_of(west), &sites_of(east)[0]["name"]), (json!([]), &json!("north")));
+    assert!(!west.lab.disk(Machine::Archive(1)).join("sites/east/access").exists());
+}
