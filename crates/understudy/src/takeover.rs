@@ -217,7 +217,8 @@ async fn fetch(
     for Import { name, header, restoration, .. } in &mut imports {
         let restoration = restoration.as_mut().expect("it is a restore");
         let (site, latest) = (survey.origin.site, latest[name].max(restoration.backup));
-        restoration.takeover = Some(Takeover { site, latest, undos: survey.ledger(*name).undos });
+        let size = chosen[name].1.size.unwrap_or_default();
+        restoration.takeover = Some(Takeover { site, latest, undos: survey.ledger(*name).undos, size });
         // That was the other cluster's name for this one.
         header.spec.standby = None;
     }

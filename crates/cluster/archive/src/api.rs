@@ -51,7 +51,7 @@ pub fn routes(shared: Arc<Shared>, keepers: Keepers, sites: Arc<Sites>) -> Route
             .route(&format!("{history}/export"), post(export));
     }
     let for_viewers =
-        for_viewers.route("/v1/sites", post(followed)).route("/v1/sites/{site}/copies", post(copies));
+        for_viewers.route("/v1/followed", post(followed)).route("/v1/sites/{site}/copies", post(copies));
     let for_operators = for_operators
         .route("/v1/histories/{name}/point", post(point))
         .route("/v1/sites/{site}/access", post(add_site))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use control::archiving::Duties;
-use control::client::OpenedPoint;
+use control::client::{OpenedPoint, Particulars};
 use control::fleet::Service;
 use control::time::Time;
 use hosting::points::{Incoming, Request};
@@ -274,7 +274,8 @@ impl Keeper {
             let position = point.cover.position;
             ensure!(position.term == witnessed.term && position <= witnessed, "its primary keeps changing");
             let is_stopped = of.1.intent.stopped && point.cover.revision == of.1.intent.revision;
-            let particulars = cluster.particulars(of.1, &duties.networks, is_stopped);
+            let size = later.sizes.get(&service.id).copied();
+            let particulars = Particulars { size, ..cluster.particulars(of.1, &duties.networks, is_stopped) };
             let mut agent = None;
             let fetch =
                 |blob| shared.runtime.block_on(cluster.open_blob_of_point(of, (backup, &mut agent), blob));

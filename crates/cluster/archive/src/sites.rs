@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::client::Cluster;
 use control::home::{ClusterConfig, ClusterId, Home};
 use control::sites::{Followed, RENEWAL_FILE};
@@ -132,6 +132,12 @@ impl Sites {
         let files = token.fetch().await?;
         let access = Access::of(&files)?;
         ensure!(access.id != self.own_id, "that token is this cluster's own: use it at the other site");
+        // Two sets of marks would give its nodes two answers.
+        let twin =
+            self.describe().into_iter().find(|(other, it)| *other != name && it.cluster == Some(access.id));
+        if let Some((twin, _)) = twin {
+            bail!("that cluster is called {twin} here: give that name, with another token");
+        }
         let site = match known {
             Some(site) => {
                 let other = lock(&site.following).cluster.filter(|id| *id != access.id);
@@ -144,8 +150,8 @@ impl Sites {
             None => {
                 ensure!(
                     !files.contains_key(RENEWAL_FILE),
-                    "{0} has joined that cluster before, and this archive doesn't know what it has taken over. If it has \
-                     that cluster under another name, give that. Otherwise add the standby there under a new name",
+                    "{0} has joined that cluster before, and this archive doesn't know what it has taken over. Add the \
+                     standby there under a new name",
                     token.holder
                 );
                 self.create_site(name)?
@@ -224,9 +230,11 @@ impl Sites {
         site.shared.set_cluster(Cluster::of_archive(&self.home, config, credentials.clone()));
         let (shared, keepers, address, titles) =
             (site.shared.clone(), site.keepers.clone(), self.address, site.titles.clone());
-        following.tasks.spawn(async move { match titles.tell_nodes(credentials).await {} });
         following.tasks.spawn(async move {
-            let Err(error) = crate::duties::follow(&shared, &keepers, address).await;
+            let Err(error) = tokio::select! {
+                outcome = crate::duties::follow(&shared, &keepers, address) => outcome,
+                never = titles.tell_nodes(credentials) => Ok(never),
+            };
             tracing::error!(site = %name, "no more points are taken: {error:#}");
             shared.set_duties(Default::default());
             shared.note_contact(Some(&error));

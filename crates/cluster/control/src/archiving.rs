@@ -33,6 +33,9 @@ pub struct Duties {
     pub networks: Vec<Network>,
     /// Those of the open ones that have a tombstone, or a record without `--archive`, or for a standby without its name.
     pub ended: Vec<ServiceId>,
+    /// A standby's. A takeover needs so much room.
+    #[serde(default)]
+    pub sizes: BTreeMap<ServiceId, crate::sites::Size>,
     /// By their DNS names.
     pub revoked: Vec<String>,
     /// The archive checks its own clock by it.

@@ -57,6 +57,13 @@ pub enum CopyState {
     Ended,
 }
 
+/// What a service was using at its own site, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Size {
+    pub memory: u64,
+    pub files: u64,
+}
+
 /// What a service that goes on from another site's copy is admitted with.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Takeover {
@@ -65,6 +72,7 @@ pub struct Takeover {
     pub latest: Time,
     /// [`Ledger::undos`], as it was before the copy was marked as taken.
     pub undos: u64,
+    pub size: Size,
 }
 
 /// What etcd remembers of the takeovers of one name from one site. It outlasts the services.
@@ -116,7 +124,7 @@ mod tests {
     fn no_copy_is_admitted_twice_or_across_an_undo() {
         let (name, site) = ("kv".parse().unwrap(), "east".parse().unwrap());
         let admits = |used: Option<u64>, undos, seen| {
-            let takeover = Takeover { site, latest: Time(7), undos: seen };
+            let takeover = Takeover { site, latest: Time(7), undos: seen, size: Size::default() };
             Ledger { used: used.map(Time), undos }.admit(name, takeover).is_ok()
         };
         assert!(admits(None, 0, 0) && admits(Some(6), 2, 2));

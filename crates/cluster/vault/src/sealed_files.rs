@@ -99,6 +99,8 @@ impl Unnamed<'_> {
         let (Self { folder, file, .. }, parent) = (self, path.parent().expect("it is in the folder"));
         let name = || {
             if !parent.try_exists()? {
+                // If the whole folder has been deleted, no part of it may come back.
+                fs::metadata(file.path())?;
                 create_private_folder(parent)?;
                 parent
                     .ancestors()

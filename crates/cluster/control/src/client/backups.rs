@@ -46,6 +46,9 @@ pub struct Particulars {
     /// Where it ran. Backups before 0.4 don't say.
     #[serde(default)]
     pub cluster: Option<ClusterId>,
+    /// Only a standby's points say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub size: Option<crate::sites::Size>,
 }
 
 impl Cluster {
@@ -122,6 +125,7 @@ impl Cluster {
             created: Some(history.created).filter(|time| *time != Time::default()),
             restored_from: history.restored_from,
             cluster: Some(self.id()),
+            size: None,
         }
     }
 

@@ -174,13 +174,9 @@ impl Cluster {
         Self { patience: STUCK_AFTER, ..self.clone() }.start(&admission, upload, done).await
     }
 
-    /// Fails if the cluster would refuse them, or has no room for their states. It changes nothing.
+    /// Fails if the cluster would refuse them. It changes nothing.
     pub async fn try_import(&self, imports: &[Import]) -> Result<()> {
-        let mut admission = self.admission_of(imports);
-        for (wanted, import) in admission.services.iter_mut().zip(imports) {
-            wanted.reserve = wanted.reserve.max(import.length);
-        }
-        self.decide(Method::POST, "/v1/trials", &admission).await
+        self.decide(Method::POST, "/v1/trials", &self.admission_of(imports)).await
     }
 
     fn admission_of(&self, imports: &[Import]) -> Admission {

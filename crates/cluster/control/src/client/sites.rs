@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use model::SiteName;
 use sabotage::stops::{self, Point};
@@ -38,13 +38,17 @@ impl Origin {
 impl Cluster {
     /// Lets services name it as their standby.
     pub async fn add_standby(&self, site: SiteName) -> Result<()> {
+        ensure!(
+            !self.reference_keys().await?.is_empty(),
+            "a control daemon of release 0.3 knows no sites: upgrade and start every control daemon first"
+        );
         self.decide(Method::POST, "/v1/sites", &site).await
     }
 
     /// The sites that the archives follow, and why some archives have not answered.
     pub async fn followed(&self, fleet: &Fleet) -> (Vec<(Origin, Followed)>, Vec<anyhow::Error>) {
         let (answers, failures) =
-            self.ask_each_archive::<BTreeMap<SiteName, Followed>>(fleet, None, "/v1/sites", &()).await;
+            self.ask_each_archive::<BTreeMap<SiteName, Followed>>(fleet, None, "/v1/followed", &()).await;
         let sites = answers.into_iter().flat_map(|(archive, sites)| {
             sites.into_iter().map(move |(site, followed)| (Origin { site, archive }, followed))
         });

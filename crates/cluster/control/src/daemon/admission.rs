@@ -112,7 +112,7 @@ fn place(
         let cpu =
             fleet.cpu_for(restoration.map_or(&contents.program.cpu_features, |it| &it.seen_cpu).as_deref());
         let mut placement = planner
-            .admit(*id, contents.replicas, *reserve, &cpu)
+            .admit_of_size(*id, contents.replicas, (*reserve, takeover.map(|it| it.size)), &cpu)
             .or_else(|why| {
                 // As in a recovery, it must do with the machines that are left, and with the room of the old one.
                 let alike =

@@ -20,6 +20,7 @@ use crate::fleet::archives::{Archive, Behind, HEARD_EVERY};
 use crate::fleet::sites::Site;
 use crate::fleet::{Fleet, Service};
 use crate::https::{Failure, revoked};
+use crate::sites::Size;
 use crate::store::{self, keys};
 use crate::time::Time;
 
@@ -43,7 +44,7 @@ async fn report(
 ) -> Result<Json<Duties>, Failure> {
     let (view, Json(networks)) = (api.view().await?, networks::list(State(api.clone())).await?);
     let site = caller.site();
-    let (write, fleet) = {
+    let (write, fleet, sizes) = {
         let mirror @ Mirror { fleet, .. } = &*view.mirror.borrow();
         let duties = to_archive(fleet, site);
         let record = Archive { address, heard: Time::now(), behind: bounded(behind, &duties) };
@@ -54,7 +55,12 @@ async fn report(
                 .then(|| store::put(&keys::ARCHIVES.key(caller.name()), &record)),
         };
         open.retain(|id| has_ended(mirror, *id, site));
-        (write, duties)
+        let size = |service: &Service| {
+            let health = fleet.health(service);
+            (service.id, Size { memory: health.memory(), files: health.disk() })
+        };
+        let sizes = duties.services.values().filter(|_| site.is_some()).map(size).collect();
+        (write, duties, sizes)
     };
     if let Some(write) = write {
         // A report that crosses a revocation must not bring the record back.
@@ -67,7 +73,7 @@ async fn report(
         None => Default::default(),
     };
     let revoked = view.credentials.revoked().holders().iter().map(Identity::dns_name).collect();
-    Ok(Json(Duties { fleet, networks, ended: open, revoked, time: Time::now(), titles }))
+    Ok(Json(Duties { fleet, networks, ended: open, sizes, revoked, time: Time::now(), titles }))
 }
 
 fn is_news(known: Option<&Archive>, record: &Archive, every: Duration) -> bool {

@@ -16,8 +16,15 @@ use wire::Identity;
 use super::{Failure, LARGEST_JSON};
 
 /// They carry a question in their body, and change nothing.
-const QUESTIONS: &[&str] =
-    &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing", "/v1/commands"];
+const QUESTIONS: &[&str] = &[
+    "/v1/fleet",
+    "/v1/events",
+    "/v1/events/of",
+    "/v1/specs",
+    "/v1/blobs/missing",
+    "/v1/commands",
+    "/v1/followed",
+];
 /// Their bodies are streams of any length.
 const UPLOADS: &[&str] = &["/v1/blobs", "/v1/imports"];
 /// Any other may be a command, an environment or contents, and so be secret. Some are variants of enums.

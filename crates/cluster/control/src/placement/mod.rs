@@ -25,12 +25,14 @@ use std::fmt;
 use bytesize::ByteSize;
 use indexmap::IndexMap;
 use model::Replicas;
+use model::bounds::MOST_FIGURE;
 use rustc_hash::FxBuildHasher;
 use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{CpuFeatures, FEWEST_COPIES, Fleet, Members, Node, Placement, Service};
 use crate::health::Health;
+use crate::sites::Size;
 pub use countdowns::TIME_TO_KILL;
 pub use headroom::Headroom;
 pub use load::REPLICA_OVERHEAD;
@@ -158,7 +160,19 @@ impl<'a> Planner<'a> {
         reserve: u64,
         cpu: &CpuFeatures,
     ) -> Result<Placement, Refusal> {
-        let demand = Demand::for_use(reserve, 0, 0);
+        self.admit_of_size(service, replicas, (reserve, None), cpu)
+    }
+
+    /// One that has a size comes from a site that is lost. It may have the room that is kept for a lost rack.
+    pub fn admit_of_size(
+        &mut self,
+        service: ServiceId,
+        replicas: Replicas,
+        (reserve, size): (u64, Option<Size>),
+        cpu: &CpuFeatures,
+    ) -> Result<Placement, Refusal> {
+        let Size { memory, files } = size.unwrap_or_default();
+        let demand = Demand::for_use(reserve, memory.min(MOST_FIGURE), files.min(MOST_FIGURE));
         let state_version = self.fleet.state_version();
         let need =
             Need { service, demand, cpu, zmm_layout: None, state_version, beside: &[], instead_of: None };
@@ -176,7 +190,9 @@ impl<'a> Planner<'a> {
             members[chosen] =
                 self.choose(Need { beside: &members[..chosen], ..need }, |_| true).ok_or_else(no_room)?;
         }
-        self.keep_room_for_a_lost_rack(demand.memory, members.len())?;
+        if size.is_none() {
+            self.keep_room_for_a_lost_rack(demand.memory, members.len())?;
+        }
 
         let addresses = self.fleet.addresses(members.into_iter());
         let placement = Placement {

@@ -249,10 +249,11 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
     for change in ["update app --allow-restart --copy 2:/app --overwrite /app", "cp 2/db app:/app/db"] {
         cluster.refused(change, "upgrade that node first");
     }
-    for option in ["--job", "--release /app", "--keep /app/db"] {
+    for option in ["--job", "--release /app", "--keep /app/db", "--standby west"] {
         cluster.refused(&format!("update app {option}"), "upgrade that node first");
         cluster.refused(&format!("run other {option} -- sleep 600"), "upgrade that node first");
     }
+    cluster.refused("site add west", "every control daemon first");
     cluster.ok("cp --overwrite 2/db app:/new");
     cluster.ok("update app --allow-restart --env A=1");
     cluster.ok("dev fault kill etcd");

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use control::archiving::Report;
+use control::fleet::Fleet;
 use control::https::Connection;
 use control::time::Time;
 use lab::dev::{Layout, Machine, Oddity};
@@ -112,36 +114,55 @@ fn a_service_is_drilled_beside_a_namesake_taken_over_and_brought_back_with_all_i
     assert_eq!((count(east, "kv"), &copy_of(west, "east", "kv")["state"]), (6, &json!("ready")));
 }
 
-#[test]
-fn a_takeover_that_lacks_the_network_the_processor_or_the_room_is_refused_and_marks_nothing() {
-    let without_ia32 = |numbers: &[u16]| {
-        let oddity = Oddity { hidden_cpu_features: vec!["ia32".into()], ..Oddity::default() };
-        numbers.iter().map(|number| (Machine::Node(*number), oddity.clone())).collect()
+/// Nodes with a small system of their own, in `root`. Only the first few can run 32-bit programs.
+fn machines(root: &Path, nodes: u16, with_ia32: u16) -> BTreeMap<Machine, Oddity> {
+    ["bin", "opt"].iter().for_each(|it| fs::create_dir_all(root.join(it)).unwrap());
+    fs::copy("/bin/busybox", root.join("bin/busybox")).unwrap();
+    ["opened", "unopened"].iter().for_each(|it| fs::write(root.join("opt").join(it), it).unwrap());
+    let oddity = |number| Oddity {
+        hidden_cpu_features: Vec::from_iter((number > with_ia32).then(|| "ia32".to_owned())),
+        system_root: Some(root.into()),
+        ..Oddity::default()
     };
-    let Sites { east, west } = &Sites::linked(
-        |layout| Layout { nodes: 4, oddities: without_ia32(&[4]), ..layout },
-        |layout| Layout { node_memory: Some(512 << 20), oddities: without_ia32(&[1, 2, 3]), ..layout },
+    (1..=nodes).map(|number| (Machine::Node(number), oddity(number))).collect()
+}
+
+#[test]
+fn a_takeover_that_lacks_the_network_the_processor_system_files_or_room_is_refused_and_marks_nothing() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let sites @ Sites { east, west } = &Sites::linked(
+        |layout| Layout { nodes: 4, oddities: machines(own.path(), 4, 3), ..layout },
+        |layout| Layout { node_memory: Some(96 << 20), oddities: machines(other.path(), 3, 0), ..layout },
     );
-    east.refused("run early --standby west -- sleep 600", "no such site");
+    ["opened", "unopened"]
+        .iter()
+        .for_each(|it| fs::write(other.path().join("opt").join(it), "other").unwrap());
+    east.refused("run early --standby west -- busybox sleep 600", "no such site");
     join((west, "west"), (east, "east"));
     east.ok("network add 172.20.5.0/24");
-    let fleet = "outside --standby west --address 172.20.5.17 -- sleep 600\n\
-                 picky --standby west --cpu-features ia32 -- sleep 600\n\
-                 large --standby west --reserve 600M -- sleep 600\n\
-                 gone --standby west -- sleep 600\n";
+    let fleet = "outside --standby west --address 172.20.5.17 -- busybox sh -c 'busybox cat /opt/opened; busybox sleep 600'\n\
+                 picky --standby west --cpu-features ia32 -- busybox sleep 600\n\
+                 large -- busybox sh -c 'busybox dd if=/dev/urandom bs=96M count=1 iflag=fullblock | busybox sleep 600'\n\
+                 gone --standby west -- busybox sleep 600\n";
     fs::write(east.scratch("fleet"), fleet).unwrap();
     east.ok("apply -f fleet");
-    east.refused("update gone --standby north", "no such site");
+    east.refused("update large --standby north", "no such site");
+    let fills = |fleet: &Fleet| fleet.services.values().any(|it| fleet.health(it).memory() > 80 << 20);
+    await_value(|| fills(&east.fleet()), |it| *it);
+    east.ok("update large --standby west");
     let copies =
         || serde_json::from_str::<Vec<Value>>(&west.ok("takeover --all --from east --json")).unwrap();
     await_value(copies, |all| all.len() == 4);
     east.ok("rm gone");
     await_value(copies, |all| all.len() == 3);
+    await_copy(west, "east", "outside");
+    sites.cut();
 
     let refusals = [
-        ("outside", "network add"),
-        ("picky", "no node has: ia32"),
-        ("large", "doesn't fit"),
+        ("outside", "1 of the system files that it began with, such as /opt/unopened"),
+        ("outside --refresh-system", "network add"),
+        ("picky --refresh-system", "no node has: ia32"),
+        ("large --refresh-system", "doesn't fit"),
         ("gone", "has been removed at east"),
         ("unknown", "no copy of unknown"),
         ("--all", "nothing is taken over"),
@@ -152,8 +173,10 @@ fn a_takeover_that_lacks_the_network_the_processor_or_the_room_is_refused_and_ma
     west.refused("takeover --all --from north", "no copies of a site north");
     assert!(west.services().is_empty() && copies().iter().all(|it| it["state"] == "ready"));
     west.ok("network add 172.20.5.0/24");
+    fs::write(other.path().join("opt/unopened"), "unopened").unwrap();
     west.ok(&format!("takeover outside --from east {FOR_GOOD}"));
     assert_eq!(west.status("outside").address.to_string(), "172.20.5.17");
+    assert_eq!(west.ok("exec outside -- busybox cat /opt/opened /opt/unopened"), "openedunopened");
 }
 
 #[test]
@@ -218,10 +241,7 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     let audit = fs::read_to_string(west.lab.log(Machine::Archive(1))).unwrap();
     assert!(audit.contains("/access") && [token, renewal].iter().all(|it| !audit.contains(&it[..40])));
     assert!(!east.lab.home().issued_folder().exists());
-    west.refused(
-        &format!("site add twin --token {}", east.ok("site add west")),
-        "has joined that cluster before",
-    );
+    west.refused(&format!("site add twin --token {}", east.ok("site add west")), "is called east here");
 
     east.refused("site rm west", "the standby of given");
     east.ok("site rm west --site-is-off");
@@ -232,5 +252,15 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     west.refused("site rm east", "1 copies");
     west.ok("site rm east --site-is-off");
     assert_eq!((sites_of(west), &sites_of(east)[0]["name"]), (json!([]), &json!("north")));
-    assert!(!west.lab.disk(Machine::Archive(1)).join("sites/east/access").exists());
+    assert!(!west.lab.disk(Machine::Archive(1)).join("sites/east").exists());
+
+    // An archive that has lost its marks must not answer under the same name.
+    join((west, "north"), (east, "east"));
+    await_copy(west, "east", "kept");
+    west.ok("dev fault wipe a1");
+    await_value(|| west.command("site ls").output().unwrap().stderr, Vec::is_empty);
+    west.refused(
+        &format!("site add east --token {}", east.ok("site add north")),
+        "has joined that cluster before",
+    );
 }
