@@ -5,6 +5,7 @@
 //! their own models, and are taken to be right here.
 
 mod real;
+mod sites;
 mod tests;
 
 use model::RecordState;
