@@ -1,5 +1,6 @@
 //! Two clusters, 40 ms apart, of which one keeps standby copies of the other's services.
 
+mod returns;
 mod takeovers;
 
 use std::time::Duration;
