@@ -9,7 +9,7 @@ Area: Running a program
 |---|---|---|
 | unknown | a node's start | |
 | granted | west's answer to a question with a new nonce; a peer that has it; running with no standby; `resume --site-is-off` | with the node's daemon |
-| taken | west; a peer | only by west's word. It is saved with the assignment |
+| taken | west; a peer | by west's later word, also through a peer. It is saved with the assignment |
 
 West's archive calls each of east's nodes twice a second, at addresses that it has saved. So none of this needs etcd at either site. East's control plane only follows: it stages the record, so that gateways withdraw the route, and refuses commands. If it is restored or wiped, the nodes still hold.
 
@@ -40,6 +40,7 @@ No step deletes anything.
 - **East dials west.** It needs west's addresses on each node, and a listener at west for a foreign authority. The archive dials the nodes for points anyway.
 - **Marks by id.** A recovery that west never hears of makes a new id. A mark by name also hits a later, unrelated service of that name, so east refuses `--standby west` for it until `takeover --undo`.
 - **Refuse `--standby none` until west answers.** If the command then ends between west's release and east's write, the service has a standby that will never take it. A bond that outlasts the spec is never wrong by ending late.
+- **"Taken" always beats "granted" among peers.** That was built first. But a node that was away while a takeover was undone would then suspend a healthy service on its return. So each word has the generation of west's marks, and the later wins.
 - **The state `suspended`** belongs to recoveries, whose controller lifts it when no command waits, and gateways still announce it. `staged` already withdraws a route.
 
 ## The model

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use control::https::Connection;
 use control::kept_file::JsonFile;
-use control::time::POLL;
+use control::time::{POLL, Time};
 use control::titles::{Answer, Duties, Question, ROUTE, Releases, Report};
 use files::Mirrored;
 use model::{Clearance, NodeId, ServiceId, ServiceName};
@@ -46,9 +46,19 @@ pub struct TakenPoint {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Saved {
-    taken: BTreeSet<ServiceName>,
+    /// Each with the generation of its mark.
+    taken: BTreeMap<ServiceName, u64>,
+    /// It grows with each change of those, and is no less than the time, so that a later standby goes on from it.
+    generation: u64,
     released: Releases,
     agents: BTreeMap<NodeId, SocketAddr>,
+}
+
+impl Saved {
+    fn advance(&mut self) -> u64 {
+        self.generation = Time::now().0.max(self.generation + 1);
+        self.generation
+    }
 }
 
 struct State {
@@ -86,8 +96,7 @@ impl State {
         }
         // No replica serves alone, so a process that is stuck holds up nothing, once its node knows.
         awaited.retain(|(_, it)| {
-            it.clearance != Clearance::Taken
-                || fenced.get(&it.service).is_none_or(|count| count + 1 < it.holders)
+            !it.clearance.is_taken() || fenced.get(&it.service).is_none_or(|count| count + 1 < it.holders)
         });
         match awaited.is_empty() && self.opened.elapsed() >= SILENCE {
             true => Ok(fenced.into_values().max().unwrap_or(0)),
@@ -96,14 +105,21 @@ impl State {
     }
 
     fn answer(&mut self, node: NodeId, mut question: Question) -> Answer {
-        let mut answer = Answer { nonce: question.nonce, ..Answer::default() };
+        let generation = self.saved.generation;
+        let mut answer = Answer { nonce: question.nonce, generation, is_taken: BTreeMap::new() };
         for asker in &mut question.replicas {
-            let is_taken = self.saved.taken.contains(&asker.name);
-            asker.is_fenced &= is_taken && asker.clearance == Clearance::Taken;
-            if asker.clearance != Clearance::from_standby(is_taken) {
+            let is_taken = self.saved.taken.contains_key(&asker.name);
+            // A peer's grant from between two takeovers would lift the first.
+            let knows = match asker.clearance {
+                Clearance::Unknown => false,
+                Clearance::Granted(_) => !is_taken,
+                Clearance::Taken(since) => is_taken && since >= self.saved.taken[&asker.name],
+            };
+            if !knows {
                 answer.is_taken.insert(asker.service, is_taken);
-                asker.clearance = asker.clearance.min(Clearance::Granted);
+                (asker.clearance, asker.is_fenced) = (Clearance::Unknown, false);
             }
+            asker.is_fenced &= is_taken;
         }
         self.heard.insert(node, (Instant::now(), question));
         answer
@@ -111,7 +127,7 @@ impl State {
 
     fn is_fencing(&self, node: NodeId) -> bool {
         let mut askers = self.heard.get(&node).into_iter().flat_map(|(_, question)| &question.replicas);
-        askers.any(|it| it.clearance == Clearance::Taken && !it.is_fenced)
+        askers.any(|it| it.clearance.is_taken() && !it.is_fenced)
     }
 }
 
@@ -143,7 +159,7 @@ impl Titles {
     }
 
     pub fn is_taken(&self, name: ServiceName) -> bool {
-        lock(&self.0).saved.taken.contains(&name)
+        lock(&self.0).saved.taken.contains_key(&name)
     }
 
     /// It can be repeated.
@@ -153,12 +169,17 @@ impl Titles {
             state.saved.released.get(&point.service) < Some(&point.revision),
             "{name} has given this standby up since its last point, and would go on there without asking"
         );
-        state.change(|saved| _ = saved.taken.insert(name))
+        state.change(|saved| {
+            if !saved.taken.contains_key(&name) {
+                let generation = saved.advance();
+                saved.taken.insert(name, generation);
+            }
+        })
     }
 
     /// The other site's copy may then serve again.
     pub fn give_back(&self, name: ServiceName) -> Result<()> {
-        lock(&self.0).change(|saved| _ = saved.taken.remove(&name))
+        lock(&self.0).change(|saved| _ = saved.taken.remove(&name).map(|_| saved.advance()))
     }
 
     /// Waits until no node that is in touch can serve a service that is taken. Returns how many have confirmed that.
@@ -181,13 +202,13 @@ impl Titles {
 
     pub fn report(&self) -> Report {
         let state = lock(&self.0);
-        Report { taken: state.saved.taken.clone(), released: state.agreed.clone() }
+        Report { taken: state.saved.taken.keys().copied().collect(), released: state.agreed.clone() }
     }
 
     /// Whichever of a release and a takeover is saved first wins.
     pub fn hear(&self, Duties { agents, releases }: &Duties) -> Result<()> {
         let mut state = lock(&self.0);
-        let untaken = releases.iter().filter(|(name, _)| !state.saved.taken.contains(name));
+        let untaken = releases.iter().filter(|(name, _)| !state.saved.taken.contains_key(name));
         let agreed = Releases::from_iter(untaken.flat_map(|(_, releases)| releases.clone()));
         let is_heard = |node: &NodeId| state.heard.get(node).is_some_and(|(at, _)| at.elapsed() < SILENCE);
         let heard = BTreeSet::from_iter(state.saved.agents.keys().copied().filter(is_heard));
@@ -286,7 +307,7 @@ mod tests {
         titles(folder.path()).take(name(), POINT).unwrap();
         assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Unknown, false), Some(true));
         titles(folder.path()).give_back(name()).unwrap();
-        assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Taken, true), Some(false));
+        assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Taken(u64::MAX), true), Some(false));
     }
 
     #[test]
@@ -311,15 +332,21 @@ mod tests {
         assert_eq!(fence(), Ok(0));
         // These are about to be let go, whatever they say now.
         for node in ["n1", "n2", "n3"] {
-            ask(&titles, node, 1, Clearance::Taken, true);
+            ask(&titles, node, 1, Clearance::Taken(u64::MAX), true);
         }
         titles.take(name(), POINT).unwrap();
         assert_eq!(fence(), Err(3));
-        ask(&titles, "n1", 1, Clearance::Taken, true);
+        assert_eq!(
+            ask(&titles, "n1", 1, Clearance::Taken(1), true),
+            Some(true),
+            "that was an earlier takeover"
+        );
+        assert_eq!(fence(), Err(3));
+        ask(&titles, "n1", 1, Clearance::Taken(u64::MAX), true);
         assert_eq!(fence(), Err(2));
-        ask(&titles, "n2", 1, Clearance::Taken, true);
+        ask(&titles, "n2", 1, Clearance::Taken(u64::MAX), true);
         assert_eq!(fence(), Err(1));
-        ask(&titles, "n3", 1, Clearance::Taken, false);
+        ask(&titles, "n3", 1, Clearance::Taken(u64::MAX), false);
         assert_eq!(fence(), Ok(2));
     }
 }

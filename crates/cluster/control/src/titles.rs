@@ -53,6 +53,8 @@ pub struct Asker {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     pub nonce: u64,
+    /// Of the standby's marks.
+    pub generation: u64,
     /// Only for the askers to which that is news.
     pub is_taken: BTreeMap<ServiceId, bool>,
 }

@@ -22,9 +22,9 @@ pub struct Assignment {
     /// A standby that the spec no longer names, until that has promised to take nothing over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_standby: Option<SiteName>,
-    /// Whether this node has heard that the standby has taken the service over. Only the node sets it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_taken: bool,
+    /// The generation of a [takeover](crate::Clearance::Taken) that this node has heard of. Only the node sets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub taken: Option<u64>,
 }
 
 impl Assignment {

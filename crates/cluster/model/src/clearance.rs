@@ -6,32 +6,47 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Each is as of a generation of the standby's marks, which grows when one is made or undone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Clearance {
     #[default]
     Unknown,
     /// It was not taken at some moment since which one or another of its nodes has been up.
-    Granted,
-    Taken,
+    Granted(u64),
+    Taken(u64),
 }
 
 impl Clearance {
-    /// What follows from the standby's answer to a question that this node has asked since it started.
-    pub fn from_standby(is_taken: bool) -> Self {
-        if is_taken { Self::Taken } else { Self::Granted }
+    /// By an operator, or by running with no standby. It lifts no takeover.
+    pub const ASSUMED: Self = Self::Granted(0);
+
+    pub fn from_standby(is_taken: bool, generation: u64) -> Self {
+        if is_taken { Self::Taken(generation) } else { Self::Granted(generation) }
     }
 
-    /// A peer or an operator may be out of date, so only the standby can take back a takeover.
+    pub fn is_granted(self) -> bool {
+        matches!(self, Self::Granted(_))
+    }
+
+    pub fn is_taken(self) -> bool {
+        matches!(self, Self::Taken(_))
+    }
+
+    /// A peer may be out of date: it may have missed a takeover, or that one was undone.
     pub fn after_hearsay(self, heard: Self) -> Self {
-        self.max(heard)
+        std::cmp::max_by_key(self, heard, |it| match *it {
+            Self::Unknown => None,
+            Self::Granted(generation) | Self::Taken(generation) => Some((generation, it.is_taken())),
+        })
     }
 
+    /// A bond ends only while the service is not taken, so without one, word of a takeover is out of date.
     pub fn hold(self, has_bond: bool) -> Option<StandbyHold> {
         match self {
             Self::Unknown if has_bond => Some(StandbyHold::Unanswered),
-            Self::Unknown | Self::Granted => None,
-            Self::Taken => Some(StandbyHold::Taken),
+            Self::Taken(_) if has_bond => Some(StandbyHold::Taken),
+            _ => None,
         }
     }
 }
@@ -44,4 +59,20 @@ pub enum StandbyHold {
     Taken,
     /// It is taken, and every lease that the replica has backed has run out.
     Fenced,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Clearance::{self, *};
+
+    #[test]
+    fn hearsay_neither_lifts_a_later_takeover_nor_brings_back_one_that_was_undone() {
+        let oldest_first =
+            [Unknown, Clearance::ASSUMED, Granted(1), Taken(2), Granted(3), Taken(3), Taken(4)];
+        for (place, earlier) in oldest_first.into_iter().enumerate() {
+            for &later in &oldest_first[place..] {
+                assert_eq!([earlier.after_hearsay(later), later.after_hearsay(earlier)], [later; 2]);
+            }
+        }
+    }
 }

@@ -34,7 +34,7 @@ impl Process {
     /// A service that runs with no standby has been taken by none, and goes on without a pause when it gets one. But
     /// this node may have missed that, which the image then shows.
     pub(super) fn review_clearance_of_primary(&mut self) -> Result<()> {
-        if self.service.clearance != Clearance::Unknown || self.service.primary().is_none() {
+        if self.service.clearance.is_granted() || self.service.primary().is_none() {
             return Ok(());
         }
         let image = self.service.image();
@@ -43,8 +43,8 @@ impl Process {
         self.service.bound_in_image = records::spec(image).and_then(|it| it.standby).map(|_| revision);
         self.review_suspension();
         if self.service.standby_hold().is_none() {
-            self.service.clearance = Clearance::Granted;
-            self.daemon.send(&Notice::Clearance(Clearance::Granted))?;
+            self.service.clearance = self.service.clearance.after_hearsay(Clearance::ASSUMED);
+            self.daemon.send(&Notice::Clearance(Clearance::ASSUMED))?;
         }
         Ok(())
     }

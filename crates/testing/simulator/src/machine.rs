@@ -220,7 +220,7 @@ impl World {
             unsettled: VecDeque::new(),
             assignment: Assignment {
                 former_standby: None,
-                is_taken: false,
+                taken: None,
                 service: self.service,
                 name,
                 address,

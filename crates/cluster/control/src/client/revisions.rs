@@ -255,7 +255,8 @@ impl Cluster {
         let patience = Instant::now() + if is_forced { Duration::ZERO } else { ELECTION_TIMEOUT };
         for service in services {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
-            let fleet = if is_up(fleet) { fleet } else { &self.await_election(service, patience).await? };
+            let is_settled = is_up(fleet) || fleet.is_heard_to_be_taken(service);
+            let fleet = if is_settled { fleet } else { &self.await_election(service, patience).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
             finished.insert(service.id, fleet.health(service).revision());
             let grace = grace_for(service, finished[&service.id], grace);
@@ -267,7 +268,7 @@ impl Cluster {
                 State::Exited if is_up(fleet) => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
                 }
-                State::Holding if !is_forced => {
+                State::Holding if !is_forced && !fleet.is_heard_to_be_taken(service) => {
                     (self.show_note)(
                         service.name,
                         "has no majority, so its program and its clients are told nothing",

@@ -21,10 +21,12 @@ impl Fleet {
         self.taken.get(&site).is_some_and(|names| names.contains(&name))
     }
 
-    /// By the standby's word or a node's. A restored etcd has only the latter.
+    /// By the standby's word or a node's. A restored etcd has only the latter. A node that returns beside a primary that
+    /// serves is about to hear that the takeover was undone.
     pub fn is_heard_to_be_taken(&self, service: &Service) -> bool {
         service.bond().is_some_and(|site| self.is_marked(site, service.name))
             || self.holds_for_standby(service).any(|hold| hold != StandbyHold::Unanswered)
+                && !self.health(service).is_serving()
     }
 
     pub fn is_taken(&self, service: &Service) -> bool {

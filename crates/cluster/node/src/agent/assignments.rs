@@ -175,7 +175,7 @@ pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
     spec.program.cpu_features = Some(service.cpu.names().map(str::to_owned).collect());
     let placement = service.placement.located();
     let Service { id, name, address, intent, former_standby, .. } = *service;
-    Assignment { service: id, name, address, spec, placement, intent, former_standby, is_taken: false }
+    Assignment { service: id, name, address, spec, placement, intent, former_standby, taken: None }
 }
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.

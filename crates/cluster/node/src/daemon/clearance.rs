@@ -23,7 +23,7 @@ impl Node {
         let is_fresh = nonces.insert(site, nonce) == Some(answer.nonce);
         let ask = |hosted: &Arc<Hosted>| {
             if let Some(&is_taken) = answer.is_taken.get(&hosted.service).filter(|_| is_fresh) {
-                self.0.clear(hosted, |_| Clearance::from_standby(is_taken));
+                self.0.clear(hosted, |_| Clearance::from_standby(is_taken, answer.generation));
             }
             let status = hosted.status();
             Asker {
@@ -41,8 +41,8 @@ impl Node {
     /// On the operator's word that the standby has not taken it over.
     pub fn resume(&self, service: ServiceId) -> Result<()> {
         let hosted = self.0.hosted(service)?;
-        self.0.hear_clearance(&hosted, Clearance::Granted);
-        ensure!(hosted.status().clearance == Clearance::Granted, "its standby has taken it over");
+        self.0.hear_clearance(&hosted, Clearance::ASSUMED);
+        ensure!(hosted.status().clearance.is_granted(), "its standby has taken it over");
         Ok(())
     }
 }
@@ -55,7 +55,7 @@ impl Daemon {
     /// A successor goes on from what is known of the service that it replaces.
     pub(super) fn first_clearance(&self, assignment: &Assignment) -> Clearance {
         let old = assignment.placement.standing.recovery.as_ref().and_then(|it| self.hosted(it.of).ok());
-        let saved = if assignment.is_taken { Clearance::Taken } else { Clearance::Unknown };
+        let saved = assignment.taken.map_or(Clearance::Unknown, Clearance::Taken);
         old.map_or(saved, |old| saved.after_hearsay(old.status().clearance))
     }
 
@@ -69,7 +69,7 @@ impl Daemon {
         if before != after {
             hosted.tell(&Order::Clearance(after));
         }
-        if (before == Clearance::Taken) != (after == Clearance::Taken) {
+        if before != after && (before.is_taken() || after.is_taken()) {
             tracing::warn!(service = %hosted.original.name, ?after, "a takeover by its standby has begun or ended");
             // No fence waits for a disk. If this fails, the node asks again after a restart.
             let (daemon, hosted) = (self.clone(), hosted.clone());

@@ -200,11 +200,12 @@ impl Hosted {
     pub fn assignment(&self) -> Assignment {
         let status = self.status();
         let (placement, (intent, spec)) = (status.placement.clone(), status.wanted.clone());
-        let (former_standby, is_taken) = (status.former_standby, status.clearance == Clearance::Taken);
+        let taken = if let Clearance::Taken(generation) = status.clearance { Some(generation) } else { None };
+        let former_standby = status.former_standby;
         drop(status);
         let Assignment { service, name, address, .. } = self.original;
         let spec = Arc::unwrap_or_clone(spec);
-        Assignment { service, name, address, spec, placement, intent, former_standby, is_taken }
+        Assignment { service, name, address, spec, placement, intent, former_standby, taken }
     }
 
     /// See [`Assignment::bond`].

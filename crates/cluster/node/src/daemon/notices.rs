@@ -11,7 +11,14 @@ use crate::allowance::Allowance;
 pub(super) const COSTLY_NOTICES: Allowance = Allowance::new(1000, Duration::from_millis(10));
 
 pub(super) fn is_costly(notice: &Notice) -> bool {
-    matches!(notice, Notice::Report(_) | Notice::Copying(_) | Notice::Learned(_) | Notice::Waiting(_))
+    matches!(
+        notice,
+        Notice::Report(_)
+            | Notice::Copying(_)
+            | Notice::Learned(_)
+            | Notice::Waiting(_)
+            | Notice::Clearance(_)
+    )
 }
 
 pub(super) struct Received(pub Notice);

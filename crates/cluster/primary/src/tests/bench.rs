@@ -61,7 +61,7 @@ impl Bench {
                 placement,
                 intent,
                 former_standby: None,
-                is_taken: false,
+                taken: None,
             },
             has_files: true,
             commits: true,

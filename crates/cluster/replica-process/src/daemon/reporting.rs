@@ -164,9 +164,7 @@ impl Daemon {
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
-                Holding::Suspended if service.standby_hold().is_some() => {
-                    "it has a majority, and holds on account of its standby".to_owned()
-                }
+                Holding::Suspended if service.standby_hold().is_some() => "it has a majority".to_owned(),
                 Holding::Forked => format!("on {}, {why}", service.node),
                 _ if status.awaited_witnesses.is_empty() => why.to_string(),
                 _ => {

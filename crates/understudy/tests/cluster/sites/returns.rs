@@ -54,7 +54,7 @@ fn redis(site: &TestCluster, name: &str) -> SocketAddr {
 fn await_hold(site: &TestCluster, name: &str, why: &str) {
     let look =
         || String::from_utf8(site.command(&format!("status {name}")).output().unwrap().stdout).unwrap();
-    await_value(look, |status| status.contains(why) && status.contains("holds on account of its standby"));
+    await_value(look, |status| status.contains(why) && status.contains("it has a majority"));
 }
 
 fn is_announced(site: &TestCluster, server: SocketAddr) -> bool {
@@ -65,7 +65,9 @@ fn is_announced(site: &TestCluster, server: SocketAddr) -> bool {
 fn a_site_that_returns_after_a_takeover_answers_nobody_until_that_is_undone() {
     let sites @ Sites { east, west } = &Sites::joined();
     let names = ["kv", "left"];
-    names.iter().for_each(|name| _ = east.run_redis(name, "--standby west"));
+    [east, west].iter().for_each(|site| _ = site.ok("network add 172.20.5.0/24"));
+    east.run_redis("kv", "--standby west --address 172.20.5.1");
+    east.run_redis("left", "--standby west --address 172.20.5.2");
     let (servers, client) = (names.map(|name| redis(east, name)), east.connect("kv", 6379));
     names.iter().for_each(|name| await_copy(west, "east", name));
     assert!(is_announced(east, servers[0]));
@@ -107,11 +109,18 @@ fn a_site_that_returns_after_a_takeover_answers_nobody_until_that_is_undone() {
         sites.link();
         west.ok("rm kv");
     });
-    assert_eq!(answers, []);
+    assert_eq!(answers.len(), 0);
 
+    // This one misses the undoing, and must not suspend the others when it returns.
+    let absent = [Machine::Node(3).into()];
+    east.lab.fault(Action::Kill, &absent).unwrap();
     west.ok("takeover kv --from east --undo");
-    east.await_state("kv", State::Protected);
+    await_value(|| is_announced(east, servers[0]), |is_so| *is_so);
     assert_eq!(ask(&client, "INCR only-at-east"), ":2");
+    sites.cut();
+    east.lab.fault(Action::Restart, &absent).unwrap();
+    assert!(!east.await_state("kv", State::Protected).taken_over);
+    assert_eq!(ask(&client, "INCR only-at-east"), ":3");
 }
 
 #[test]
@@ -156,7 +165,7 @@ fn a_site_waits_for_its_standby_only_after_losing_all_replicas_and_keeps_its_con
         assert_eq!(ask(&east.connect("alone", 6379), "PING"), "+PONG");
         east.refused("resume --all", "--site-is-off");
     });
-    assert_eq!(held, []);
+    assert_eq!(held.len(), 0);
     assert_eq!(east.ok("resume --all --site-is-off"), "kv is resumed\n");
     flows();
 
@@ -176,7 +185,7 @@ fn a_site_waits_for_its_standby_only_after_losing_all_replicas_and_keeps_its_con
     };
     await_value(|| [1, 2, 3].map(is_bound), |bound| *bound == [false; 3]);
     sites.cut();
-    west.refused(&format!("takeover kv --from east {FOR_GOOD}"), "nothing is taken over");
+    west.refused(&format!("takeover kv --from east {FOR_GOOD}"), "standby");
     east.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
     assert_rightly_answered(load);
 }

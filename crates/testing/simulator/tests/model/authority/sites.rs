@@ -60,8 +60,8 @@ struct Node {
     revision: u8,
     is_released: bool,
     clearance: Clearance,
-    /// On its way: whether it says "taken", and whether it is to a question since the node's start.
-    answer: Option<(bool, bool)>,
+    /// On its way, and whether it is to a question since the node's start.
+    answer: Option<(Clearance, bool)>,
     is_heard: bool,
 }
 
@@ -69,6 +69,7 @@ struct Node {
 struct Standby {
     point: bool,
     is_marked: bool,
+    generation: u64,
     has_released: bool,
     is_mute: bool,
     serves: bool,
@@ -114,11 +115,11 @@ impl Sites {
     /// A takeover that a node has heard of need not have reached its disk.
     fn switch(&self, node: &mut Node) {
         node.is_up = !node.is_up;
-        node.answer = node.answer.map(|(is_taken, _)| (is_taken, false));
+        node.answer = node.answer.map(|(answer, _)| (answer, false));
         node.clearance = match node.clearance {
-            Clearance::Granted if self.has(Flaw::GrantOutlastsTheMachine) => Clearance::Granted,
+            Clearance::Granted(_) if self.has(Flaw::GrantOutlastsTheMachine) => node.clearance,
             _ if node.is_up && node.revision < BOUND && self.has(Flaw::GrantsWithoutRunning) => {
-                Clearance::Granted
+                Clearance::ASSUMED
             }
             _ => Clearance::Unknown,
         };
@@ -139,10 +140,13 @@ impl Sites {
                     ..Standby::default()
                 }
             }
-            Event::GiveBack => (standby.serves, standby.is_marked) = (false, false),
+            Event::GiveBack => {
+                standby.generation += u64::from(standby.is_marked);
+                (standby.serves, standby.is_marked) = (false, false)
+            }
             Event::FalseWord => standby.serves = Some(true).filter(|_| standby.is_marked)?,
             Event::Override if node.is_up => {
-                node.clearance = node.clearance.after_hearsay(Clearance::Granted)
+                node.clearance = node.clearance.after_hearsay(Clearance::ASSUMED)
             }
             Event::Override => return None,
         }
@@ -156,14 +160,15 @@ impl Sites {
             node.is_up && node.clearance.hold(self.has_bond(node) || is_behind).is_none()
         };
         (goes_on(&state.nodes[leader], is_behind) && goes_on(&state.nodes[backup], false)).then_some(())?;
-        state.nodes[leader].clearance = Clearance::Granted;
+        state.nodes[leader].clearance = state.nodes[leader].clearance.after_hearsay(Clearance::ASSUMED);
         state.image = state.image.max(state.nodes[leader].revision);
         state.have_both_answered |= state.standby.serves;
         Some(())
     }
 
-    fn is_fenced(&self, node: &Node) -> bool {
-        let has_stopped = node.clearance == Clearance::Taken && node.answer != Some((false, true));
+    fn is_fenced(&self, node: &Node, standby: &Standby) -> bool {
+        let has_stopped = node.clearance == Clearance::Taken(standby.generation)
+            && node.answer.is_none_or(|(answer, is_fresh)| !is_fresh || answer == node.clearance);
         !node.is_up || node.is_heard && (has_stopped || self.has(Flaw::SkipsTheFence))
     }
 }
@@ -204,12 +209,13 @@ impl Model for Sites {
             }
             Step::Ask(at) if nodes[at].is_up && self.has_bond(&nodes[at]) && !standby.is_mute => {
                 let is_taken = standby.is_marked && !(before.is_successor && self.has(Flaw::MarksOnlyTheId));
-                (nodes[at].answer, nodes[at].is_heard) = (Some((is_taken, true)), true);
+                let answer = Clearance::from_standby(is_taken, standby.generation);
+                (nodes[at].answer, nodes[at].is_heard) = (Some((answer, true)), true);
             }
             Step::Hear(at) if nodes[at].is_up => {
-                let (is_taken, is_fresh) = nodes[at].answer.take()?;
+                let (answer, is_fresh) = nodes[at].answer.take()?;
                 if is_fresh || self.has(Flaw::AnyAnswerCounts) {
-                    nodes[at].clearance = Clearance::from_standby(is_taken);
+                    nodes[at].clearance = answer;
                 }
             }
             Step::Tell(from, to) if nodes[from].is_up && nodes[to].is_up => {
@@ -226,9 +232,10 @@ impl Model for Sites {
                 standby.has_released |= !standby.is_marked || self.has(Flaw::ReleasesWhatIsTaken)
             }
             Step::Mark if standby.point && (!standby.has_released || self.has(Flaw::TakesReleasedPoint)) => {
+                standby.generation += u64::from(!standby.is_marked);
                 standby.is_marked = true
             }
-            Step::GoLive if standby.is_marked && nodes.iter().all(|it| self.is_fenced(it)) => {
+            Step::GoLive if standby.is_marked && nodes.iter().all(|it| self.is_fenced(it, standby)) => {
                 standby.serves = true
             }
             _ => return None,
@@ -242,7 +249,7 @@ impl Model for Sites {
             Property::always("safe", |_, state: &State| !state.have_both_answered),
             Property::sometimes("the standby takes over", |_, state: &State| state.standby.serves),
             Property::sometimes("the site serves", |_, state: &State| {
-                state.nodes.iter().all(|it| it.clearance == Clearance::Granted)
+                state.nodes.iter().all(|it| it.clearance.is_granted())
             }),
         ]
     }
@@ -259,7 +266,8 @@ fn being_bound(events: &[Event]) -> Sites {
 #[test]
 fn only_one_site_answers_whenever_the_other_returns() {
     use Event::*;
-    assert_safe(bound(&[GiveUp, Succeed, RestartArchive, WipeArchive, GiveBack]));
+    assert_safe(bound(&[GiveUp, Succeed, RestartArchive, WipeArchive]));
+    assert_safe(bound(&[GiveBack]));
     assert_safe(being_bound(&[GiveUp]));
     assert_safe(being_bound(&[RollBackNode]));
 }
