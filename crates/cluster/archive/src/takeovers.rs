@@ -27,13 +27,17 @@ impl Site {
     fn copy(&self, name: ServiceName, history: &History) -> Option<StandbyCopy> {
         let last = history.timeline().choose(None)?;
         let has_ended = history.timeline().ended(last.service).is_some();
+        let label = history.any_label(last).ok();
+        let point = label.as_ref().map(|it| TakenPoint { service: last.service, revision: it.revision });
         let state = match (self.titles.is_taken(name), has_ended) {
+            // The site may be lost between the release and the mark of the end.
+            (false, false) if point.is_some_and(|it| self.titles.is_released(it)) => CopyState::Ended,
             (false, false) => CopyState::Ready,
             (true, false) => CopyState::BeingTaken,
             (true, true) => CopyState::Taken,
             (false, true) => CopyState::Ended,
         };
-        let address = history.label(last).ok().map(|it| it.particulars.address);
+        let address = label.map(|it| it.particulars.address);
         let age_ms = last.age(self.now()).as_millis() as u64;
         Some(StandbyCopy { name, address, time: last.time, age_ms, state })
     }

@@ -55,6 +55,10 @@ struct Saved {
 }
 
 impl Saved {
+    fn has_released(&self, point: TakenPoint) -> bool {
+        self.released.get(&point.service) >= Some(&point.revision)
+    }
+
     fn advance(&mut self) -> u64 {
         self.generation = Time::now().0.max(self.generation + 1);
         self.generation
@@ -162,11 +166,15 @@ impl Titles {
         lock(&self.0).saved.taken.contains_key(&name)
     }
 
+    pub fn is_released(&self, point: TakenPoint) -> bool {
+        lock(&self.0).saved.has_released(point)
+    }
+
     /// It can be repeated.
     pub fn take(&self, name: ServiceName, point: TakenPoint) -> Result<()> {
         let mut state = lock(&self.0);
         ensure!(
-            state.saved.released.get(&point.service) < Some(&point.revision),
+            !state.saved.has_released(point),
             "{name} has given this standby up since its last point, and would go on there without asking"
         );
         state.change(|saved| {

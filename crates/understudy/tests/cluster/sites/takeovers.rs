@@ -9,6 +9,7 @@ use control::archiving::Report;
 use control::fleet::Fleet;
 use control::https::Connection;
 use control::time::Time;
+use futures::TryStreamExt;
 use lab::dev::{Layout, Machine, Oddity};
 use lab::load::{Plan, read_history};
 use rand::Rng;
@@ -27,6 +28,16 @@ fn count(cluster: &TestCluster, name: &str) -> usize {
 
 fn sites_of(cluster: &TestCluster) -> Value {
     serde_json::from_str(&cluster.ok("site ls --json")).unwrap()
+}
+
+fn metrics_of(cluster: &TestCluster) -> String {
+    let own = cluster.lab.home().credentials(Role::Admin).unwrap();
+    cluster.as_operator(async |_| {
+        let address = (Machine::Control(1).address(), 7420).into();
+        let mut control = Connection::open(&own, address, Role::Control.dns_name()).await?;
+        let body = control.send("GET".parse()?, "/metrics", "".into()).await?;
+        Ok(String::from_utf8(body.into_data_stream().try_collect::<Vec<_>>().await?.concat())?)
+    })
 }
 
 fn interrupt(mut command: Command, point: Point) {
@@ -189,6 +200,10 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     east.ok("run kept --archive 1h -- sleep 600");
     east.ok("update kept --standby north");
     assert!(east.status("kept").standby_trouble.unwrap().contains("north has yet to join"));
+    let shown =
+        ["behind{service=\"given\"} 0", "behind{service=\"kept\"} 1", "age_seconds{service=\"given\"} "];
+    let lacking = |metrics: String| shown.into_iter().find(|it| !metrics.contains(&format!("_standby_{it}")));
+    await_value(|| lacking(metrics_of(east)), Option::is_none);
 
     let (fleet, authority) =
         (east.fleet(), Authority::open(&east.lab.home().path().join("authority")).unwrap());
