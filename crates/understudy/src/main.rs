@@ -47,6 +47,7 @@ mod references;
 mod reloads;
 mod renew;
 mod restore;
+mod resume;
 mod retention;
 mod revoke;
 mod rewind;
@@ -58,9 +59,11 @@ mod sandbox;
 mod scratch;
 mod secrets;
 mod selector;
+mod site;
 mod spec;
 mod status;
 mod system_files;
+mod takeover;
 mod text_file;
 mod top;
 mod unpack;
@@ -147,7 +150,10 @@ enum Command {
     Import(export::ImportArguments),
     Backup(backup::Arguments),
     Restore(restore::Arguments),
+    Site(site::Arguments),
+    Takeover(takeover::Arguments),
     Recover(recover::Arguments),
+    Resume(resume::Arguments),
     Reclaim(reclaim::Arguments),
     Nodes(nodes::Arguments),
     Gateways(gateways::Arguments),
@@ -251,6 +257,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Update(arguments) => update::main(&home()?, arguments),
         Command::Rm(arguments) => rm::main(&home()?, arguments),
         Command::Recover(arguments) => recover::main(&home()?, arguments),
+        Command::Resume(arguments) => resume::main(&home()?, arguments),
         Command::Reclaim(arguments) => reclaim::main(&home()?, arguments),
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),
@@ -277,6 +284,8 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Import(arguments) => export::import(&home()?, arguments),
         Command::Backup(arguments) => backup::main(&home()?, arguments),
         Command::Restore(arguments) => restore::main(&home()?, arguments),
+        Command::Site(arguments) => site::main(&home()?, arguments),
+        Command::Takeover(arguments) => takeover::main(&home()?, arguments),
         Command::Gateways(arguments) => gateways::main(&home()?, arguments),
         Command::Token(arguments) => join::token(&home()?, arguments),
         Command::Join(arguments) => join::join(home(), arguments),

@@ -26,6 +26,12 @@ pub struct ServiceStatus {
     /// Whether it has no route, and runs no program, until it is started.
     #[serde(default)]
     pub staged: bool,
+    /// Whether its standby site has it now, so that it is suspended here.
+    #[serde(default)]
+    pub taken_over: bool,
+    /// Whether it holds until its standby site says that it is not taken over.
+    #[serde(default)]
+    pub awaits_standby: bool,
     #[serde(default)]
     pub health: ProgramHealth,
     /// Why it is not healthy, in words that follow its name.
@@ -86,6 +92,15 @@ pub struct ServiceStatus {
     /// Why it gets no points just now.
     #[serde(default)]
     pub archive_trouble: Option<String>,
+    /// Its `--standby`.
+    #[serde(default)]
+    pub standby: Option<model::SiteName>,
+    /// The most that a takeover would lose, if that site is known to have a copy.
+    #[serde(default)]
+    pub standby_age_seconds: Option<u64>,
+    /// Why that copy gets no newer just now.
+    #[serde(default)]
+    pub standby_trouble: Option<String>,
 }
 
 /// Whether a program does its work. A service's [`State`] is about its copies.
@@ -247,7 +262,8 @@ impl ServiceStatus {
             );
         }
         reasons.extend(health.refused_files().map(str::to_owned));
-        if service.is_staged() {
+        reasons.splice(..0, fleet.title_trouble(service));
+        if service.is_staged() && !service.is_withdrawn {
             reasons.push(match fleet.announcers.get(&service.id) {
                 Some(gateways) => format!("staged, though {} may still announce it", gateways.join(" and ")),
                 None => "staged".to_owned(),
@@ -266,13 +282,20 @@ impl ServiceStatus {
         }
         let (program_health, health_reason) = ProgramHealth::of(&health, service);
         Self {
-            staged: service.is_staged(),
+            staged: service.is_staged() && !service.is_withdrawn,
+            taken_over: fleet.is_heard_to_be_taken(service),
+            awaits_standby: fleet.awaits_standby(service),
             health: program_health,
             health_reason,
             reachable,
             labels: service.labels.clone(),
             archive_seconds: service.archive.map(|it| it.as_secs()),
             archive_trouble: fleet.archive_trouble(service, Time::now()),
+            standby: service.standby,
+            standby_age_seconds: fleet
+                .standby_age(service, Time::now())
+                .map(|it| it.as_millis().div_ceil(1000) as u64),
+            standby_trouble: fleet.standby_trouble(service, Time::now()),
             name: service.name,
             address: service.address,
             state,

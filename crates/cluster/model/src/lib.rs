@@ -5,6 +5,7 @@
 
 mod assignment;
 pub mod bounds;
+mod clearance;
 mod destination;
 mod health;
 mod identity;
@@ -23,11 +24,12 @@ mod trust;
 mod waits;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
+pub use clearance::{Clearance, StandbyHold};
 pub use destination::Destination;
 pub use health::{Check, Condition, HealthOptions, Schedule};
 pub use identity::{MacAddress, MachineIdentity};
 pub use labels::Labels;
-pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
+pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, SiteName, Term};
 pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{

@@ -253,7 +253,8 @@ impl TestCluster {
     }
 
     fn show_logs(&self) {
-        let keep = folder_for_logs();
+        let site = self.lab.layout().site.map_or(String::new(), |site| format!("{site:?}"));
+        let keep = folder_for_logs().map(|folder| folder.join(&site));
         for machine in self.lab.layout().machines() {
             let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();
             if let Some(folder) = &keep {
@@ -263,7 +264,7 @@ impl TestCluster {
             if !matches!(machine, Machine::Etcd(_)) {
                 let lines: Vec<_> = log.lines().collect();
                 eprintln!(
-                    "--- {machine}\n{}",
+                    "--- {machine} {site}\n{}",
                     lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
                 );
             }
@@ -321,15 +322,22 @@ pub fn await_flow(load: &Load, seconds: u64) {
 
 /// Starts `command`, and calls `strike` while that stands still at `point`.
 #[track_caller]
-pub fn strike_at(point: Point, mut command: Command, strike: impl FnOnce()) -> Child {
+pub fn strike_at(point: Point, command: Command, strike: impl FnOnce()) -> Child {
+    let child = stop_at(point, command);
+    strike();
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    child
+}
+
+/// Starts `command`, and returns once that stands still at `point`.
+#[track_caller]
+pub fn stop_at(point: Point, mut command: Command) -> Child {
     let child = command.env(stops::VARIABLE, format!("{point:?}")).spawn().unwrap();
     let pid = Pid::from_child(&child);
     let options =
         WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let look = || waitid(WaitId::Pid(pid), options).unwrap().map(|status| status.stopped());
     assert_eq!(await_value(look, Option::is_some), Some(true), "it has ended before {point:?}");
-    strike();
-    kill_process(pid, Signal::CONT).unwrap();
     child
 }
 

@@ -32,6 +32,8 @@ mod recovery;
 mod resealing;
 mod revisions;
 mod secrets;
+mod sites;
+mod titles;
 mod upkeep;
 mod view;
 

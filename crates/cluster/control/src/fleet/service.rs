@@ -30,6 +30,15 @@ pub struct Service {
     /// As in its spec, which archives may not read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<std::time::Duration>,
+    /// The same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<model::SiteName>,
+    /// See [`model::Assignment::former_standby`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_standby: Option<model::SiteName>,
+    /// Whether its record is staged, though its spec is not, since its standby has taken it over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
     /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.
@@ -82,6 +91,9 @@ pub struct History {
     /// The time of the backup that it has gone on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_from: Option<Time>,
+    /// If it has gone on from another site's copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takeover: Option<crate::sites::Takeover>,
     /// While it is suspended for a restore: what its successor is to be, but for the id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<Box<Service>>,
