@@ -126,6 +126,10 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [What deletes a program's files](what-deletes-files.md)
 - [What ends a program](what-ends-a-program.md)
 
+## Operating, and security
+
+- [A second site: who may answer](second-site.md)
+
 ## Running a program
 
 - [The archive](archive.md)
@@ -155,6 +159,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Running programs as their packages expect](ordinary-programs.md)
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md)
 - [When a second carrier pays](second-carrier.md)
+- [A standby site: trust, and the takeover](standby-site.md)
 - [A TCP for held output](tcp.md)
 - [The trap, and what it costs](trap.md)
 - [Who gets a CPU, and how a carrier waits](turns.md)
