@@ -51,6 +51,10 @@ function parse(input) {
 require("net")
   .createServer({ noDelay: true }, (socket) => {
     let input = Buffer.alloc(0);
+    // An impatient client resets its connection, and an error that nobody listens for ends the program.
+    socket.on("error", (error) => {
+      if (!["ECONNRESET", "EPIPE"].includes(error.code)) throw error;
+    });
     socket.on("data", (bytes) => {
       input = Buffer.concat([input, bytes]);
       for (let command; (command = parse(input)); input = input.subarray(command.length)) {
