@@ -115,6 +115,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Rollouts](rollouts.md)
 - [Where a primary would get more, and when a difference is chance](room-by-trials.md)
 - [Updates that destroy nothing by accident](safe-updates.md)
+- [A second site: who may answer](second-site.md)
 - [Logs, lasting events and viewers](seeing.md)
 - [A service's life](service-life.md)
 - [Leaving a machine that is slow](slow-machines.md)
@@ -125,10 +126,6 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Timing what clients feel](what-clients-feel.md)
 - [What deletes a program's files](what-deletes-files.md)
 - [What ends a program](what-ends-a-program.md)
-
-## Operating, and security
-
-- [A second site: who may answer](second-site.md)
 
 ## Running a program
 

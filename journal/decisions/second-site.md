@@ -1,5 +1,5 @@
 # A second site: who may answer
-Area: Operating, and security
+Area: Operating and security
 
 **The problem.** After a restore at another site, the first one came back and both answered: a trial booked one truck twice. The two are separate clusters, with no etcd and no authority in common, and no third site decides between them. Call the service's own site east, and its standby west.
 

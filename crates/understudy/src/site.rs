@@ -95,8 +95,8 @@ async fn invite(cluster: &Cluster, home: &Home, site: SiteName) -> Result<()> {
     let fleet = cluster.fleet(Scope::All).await?;
     // The key is left only in the invitation, which the token seals.
     let (token, invitation) = {
-        let folder =
-            tempfile::tempdir_in(home.path()).context("run this as the owner of the cluster's folder")?;
+        let folder = files::temporary_folder_in(home.path())
+            .context("run this as the owner of the cluster's folder")?;
         let issued = Home::new(folder.path())?;
         home.issue(site.into(), None, &issued)?;
         if fleet.sites.get(&site).is_some_and(|it| it.archive.is_some()) {

@@ -61,6 +61,7 @@ fn help_of(words: &[&str]) -> String {
 /// The options of one command line that its help lacks.
 fn unknown_options(line: &str) -> Vec<&str> {
     let words = Vec::from_iter(line.split_whitespace().take_while(|word| !["--", "#", "|"].contains(word)));
+    let words = words.strip_prefix(&["--home"]).map_or(&words[..], |rest| &rest[1..]);
     let mut help = help_of(&words[..1]);
     if help.contains("\nCommands:") {
         help = help_of(&words[..2]);
