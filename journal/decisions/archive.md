@@ -64,4 +64,4 @@ Then 100 random times were restored as copies. Each had the count of answers tha
 | Longest wait, ms | 24 | 41 | 16 | 43 |
 
 The first point took 10 s, and a check 2 s. An idle point has 3 kB.
-A full machine and a rewind of 2 GB have not been measured. The cause of the longer waits was not found. One guess is that a backup copies each granule's table if it applies a batch while the point's view is alive.
+A full machine and a rewind of 2 GB were [measured later](../runs/what-a-full-machine-waits-for.md). The cause of the longer waits was not found. One guess is that a backup copies each granule's table if it applies a batch while the point's view is alive.

@@ -52,3 +52,23 @@ With it, `lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size`
 Timestamps and merging were the first guesses, and both were wrong. In the slow runs the only backup took 1.1 to 1.3 s from its copy to the promotion, and otherwise 0.4 s, on a disk that flushes in 50 ms.
 **Inferred, and not traced:** that backup has been paused since its service was heavy. It wakes, hears so, takes its own clients for a light neighbour's, and gives way to itself, with turns of up to 250 ms.
 The rule can return once no replica takes turns while clients wait for it. The branch `unfinished/disk-turns` has it.
+
+## A second try
+
+The branch `unfinished/disk-turns-unless-awaited` has it. **It is out too,** since a heavy service then stayed degraded in one run.
+
+**The cause above is now traced.** With every booking logged, the test ran 14 times. In the five runs that waited 2.7 to 3.4 s the woken backup had 22 to 64 waits for a turn, most of them of about 250 ms, and some after the promotion. The eight runs of at most 1.4 s had 6 to 9, as when its service fills.
+The other run waited 13 s, on cores that other work had taken.
+
+Two rules were added. A replica takes no turns while its service stands still, or can't commit without this backup. And it doesn't take its own clients for a neighbour's.
+In 24 runs the test then waited 0.9 to 1.5 s in 14. Ten in a row waited 2.1 to 3.9 s, and four of those failed. In the two failures that we read, the promotion came 0.3 s after the copy, and one primary said that it got 0.05 cores.
+The cores were shared, so we put those down to other work, but the 24 were not repeated on cores of their own.
+
+| Release builds, in turn | p99 beside them; quiet, ms | They dirty, MB/s |
+|---|---|---|
+| Without, 9a8c8ef4 | 165; 6.0, 108; 4.5, 185; 3.8 | 132, 152, 136 |
+| With | **5.6; 3.9,** no result, **5.6; 4.1** | 68, 47 |
+
+**The run with no result** waited 300 s for all twenty writers to be protected at once, before any load. At the end one had a backup that was behind.
+**Inferred:** a backup is behind once it lacks what there was 500 ms before, and its primary slows for it only to an epoch in 64 ms (`budget/src/lag.rs`). So turns of 250 ms on one node alone can leave it behind for good, and that is a fleet's usual case.
+A replica that is behind must take no turns either, and only its primary knows that it is.

@@ -46,6 +46,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [What is left of a failover's stall](stalls-at-peak.md)
 - [The stalls of over 3 s that the first release was known to have](stalls-seen.md)
 - [Tomcat, and two servers that nothing was tuned for](stock-servers.md)
+- [What a full machine waits for](what-a-full-machine-waits-for.md)
 - [Where the time goes](where-the-time-goes.md)
 
 ## Tests and upkeep
