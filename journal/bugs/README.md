@@ -456,6 +456,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A FIFO's reader can see an end before its writer has begun](fifo-ends-early.md)
 - [A waiting `open` lost its FIFO, and a waiting `sendfile` its place](fifo-found-again.md)
 - [A file named `/dev/shm` could hang the kernel on every machine](file-named-shm.md)
+- [A seccomp filter saw readings of clocks, and UDP's control messages differed in corners](filtered-clocks-and-udp-corners.md)
 - [A child that was forked as its parent was killed lived on](fork-escapes-a-kill.md)
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](frames-after-a-move.md)
 - [A futex's waiter slept on after its owner had ended, or its file was first written](futex-waiter-is-forgotten.md)

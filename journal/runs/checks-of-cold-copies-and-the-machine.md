@@ -44,8 +44,8 @@ All 869 files of `/proc` and `/sys` were opened, and each setting was given nine
 | Found | |
 |---|---|
 | A send failed with `ENETUNREACH` if a control message named a source of the other family. Linux and 0.3 ignore that | Mended: `a_source_of_the_other_family_is_ignored` |
-| A filter judges readings of the clock that Linux's vDSO answers with no call: `clock_getres`, and `clock_gettime` in a 32-bit program. A list that lacks them kills the program | Open. The kernel would have to tell these from the same calls made directly |
-| A queued error comes without the reports of `IP_PKTINFO` and `IP_RECVTTL`, `MSG_TRUNC` gives its whole length, and none is queued for a datagram of over 65,507 bytes | Open |
-| Control messages don't apply to a corked datagram, `IPV6_HOPLIMIT` applies to IPv4 too, and a TTL of 0 or an unknown interface is not refused | Open |
+| A filter judges readings of the clock that Linux's vDSO answers with no call: `clock_getres`, and `clock_gettime` in a 32-bit program. A list that lacks them kills the program | [Mended](../bugs/filtered-clocks-and-udp-corners.md) |
+| A queued error comes without the reports of `IP_PKTINFO` and `IP_RECVTTL`, `MSG_TRUNC` gives its whole length, and none is queued for a datagram of over 65,507 bytes | [Mended](../bugs/filtered-clocks-and-udp-corners.md), but for the last |
+| Control messages don't apply to a corked datagram, `IPV6_HOPLIMIT` applies to IPv4 too, and a TTL of 0 or an unknown interface is not refused | [Mended](../bugs/filtered-clocks-and-udp-corners.md) |
 
 What a node of 0.3 makes of the new state was judged only by reading.

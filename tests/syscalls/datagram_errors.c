@@ -86,10 +86,74 @@ TEST(an_ipv6_socket_is_told_of_both_families_in_its_own_form) {
     }
 }
 
-static void send_with(int fd, struct sockaddr_in *to, int type, void *data, size_t length) {
-    struct cmsghdr control[4] = {{CMSG_LEN(length), SOL_IP, type}};
+TEST(a_queued_error_comes_with_the_reports_that_its_socket_asks_for) {
+    int fd = socket(AF_INET, SOCK_DGRAM, 0);
+    struct sockaddr_in to = v4("127.0.0.1", CLOSED);
+    int usual = get_option(fd, SOL_IP, IP_TTL);
+    set_option(fd, SOL_IP, IP_RECVERR, 1), set_option(fd, SOL_IP, IP_PKTINFO, 1), set_option(fd, SOL_IP, IP_RECVTTL, 1);
+    set_option(fd, SOL_SOCKET, SO_TIMESTAMP, 1), set_option(fd, SOL_IP, IP_TTL, 5);
+    SEND_TO(fd, "query", to);
+    await_events(fd, 0);
+    CHECK_EQ(take(fd, MSG_ERRQUEUE), 5);
+    struct in_pktinfo *info = report(SOL_IP, IP_PKTINFO);
+    CHECK(info->ipi_ifindex == 1 && info->ipi_addr.s_addr == to.sin_addr.s_addr);
+    CHECK_EQ(*(int *)report(SOL_IP, IP_TTL), usual);
+    CHECK(((struct timeval *)report(SOL_SOCKET, SO_TIMESTAMP))->tv_sec > 0);
+    CHECK_EQ(((struct sock_extended_err *)report(SOL_IP, IP_RECVERR))->ee_errno, ECONNREFUSED);
+}
+
+TEST(a_queued_error_that_is_cut_short_keeps_its_length_to_itself) {
+    int fd = socket(AF_INET, SOCK_DGRAM, 0);
+    struct sockaddr_in to = v4("127.0.0.1", CLOSED);
+    set_option(fd, SOL_IP, IP_RECVERR, 1);
+    CHECK_EQ(sendto(fd, (char[100]){0}, 100, 0, (void *)&to, sizeof to), 100);
+    await_events(fd, 0);
+    CHECK_EQ(take(fd, MSG_ERRQUEUE | MSG_TRUNC), sizeof payload);
+    CHECK_EQ(message.msg_flags, MSG_ERRQUEUE | MSG_TRUNC);
+}
+
+static long try_with(int fd, struct sockaddr_in *to, int level, int type, void *data, size_t length, int flags) {
+    struct cmsghdr control[4] = {{CMSG_LEN(length), level, type}};
     memcpy(CMSG_DATA(control), data, length);
-    CHECK_EQ(sendmsg(fd, &(struct msghdr){to, sizeof *to, &(struct iovec){"x", 1}, 1, control, CMSG_SPACE(length), 0}, 0), 1);
+    return sendmsg(fd, &(struct msghdr){to, sizeof *to, &(struct iovec){"x", 1}, 1, control, CMSG_SPACE(length), 0}, flags);
+}
+
+static void send_with(int fd, struct sockaddr_in *to, int type, void *data, size_t length) {
+    CHECK_EQ(try_with(fd, to, SOL_IP, type, data, length, 0), 1);
+}
+
+TEST(a_corked_datagram_follows_the_control_messages_of_its_first_part) {
+    struct sockaddr_in to = v4("127.0.0.1", 0);
+    int receiver = BOUND(AF_INET, to), sender = socket(AF_INET, SOCK_DGRAM, 0);
+    set_option(receiver, SOL_IP, IP_RECVTTL, 1), set_option(sender, SOL_IP, IP_TTL, 20);
+
+    CHECK_EQ(try_with(sender, &to, SOL_IP, IP_TTL, &(int){7}, sizeof(int), MSG_MORE), 1);
+    send_with(sender, &to, IP_TTL, &(int){8}, sizeof(int));
+    CHECK(take(receiver, 0) == 2 && *(int *)report(SOL_IP, IP_TTL) == 7);
+
+    // Nothing is left of a datagram that has been lost.
+    static char too_long[65507];
+    CHECK_EQ(try_with(sender, &to, SOL_IP, IP_TTL, &(int){7}, sizeof(int), MSG_MORE), 1);
+    CHECK_ERRNO(send(sender, too_long, sizeof too_long, 0), EMSGSIZE);
+    CHECK_EQ(sendto(sender, "x", 1, MSG_MORE, (void *)&to, sizeof to), 1);
+    send_with(sender, &to, IP_TTL, &(int){8}, sizeof(int));
+    CHECK(take(receiver, 0) == 2 && *(int *)report(SOL_IP, IP_TTL) == 20);
+
+    set_option(sender, SOL_UDP, UDP_CORK, 1);
+    struct in_pktinfo from = {.ipi_spec_dst = {inet_addr("127.0.0.5")}};
+    send_with(sender, &to, IP_PKTINFO, &from, sizeof from);
+    set_option(sender, SOL_UDP, UDP_CORK, 0);
+    CHECK(take(receiver, 0) == 1 && ((struct sockaddr_in *)&name)->sin_addr.s_addr == from.ipi_spec_dst.s_addr);
+}
+
+TEST(a_control_message_is_checked_and_holds_only_for_its_own_family) {
+    struct sockaddr_in to = v4("127.0.0.1", 0);
+    int receiver = BOUND(AF_INET, to), sender = socket(AF_INET, SOCK_DGRAM, 0);
+    set_option(receiver, SOL_IP, IP_RECVTTL, 1), set_option(sender, SOL_IP, IP_TTL, 20);
+    CHECK_ERRNO(try_with(sender, &to, SOL_IP, IP_TTL, &(int){0}, sizeof(int), 0), EINVAL);
+    CHECK_ERRNO(try_with(sender, &to, SOL_IP, IP_PKTINFO, &(struct in_pktinfo){.ipi_ifindex = 99999}, sizeof(struct in_pktinfo), 0), ENODEV);
+    CHECK_EQ(try_with(sender, &to, SOL_IPV6, IPV6_HOPLIMIT, &(int){7}, sizeof(int), 0), 1);
+    CHECK(take(receiver, 0) == 1 && *(int *)report(SOL_IP, IP_TTL) == 20);
 }
 
 TEST(control_messages_choose_one_datagrams_source_hop_limit_and_class) {

@@ -50,6 +50,25 @@ TEST(a_call_that_was_allowed_is_judged_again_by_other_arguments_and_new_filters)
     CHECK_ERRNO(syscall(SYS_gettid), EPIPE);
 }
 
+static void forbid(int number) { CHECK_EQ(INSTALL(0, FOR_CALL(number), RETURN(SECCOMP_RET_ERRNO | EXDEV)), 0); }
+
+// The coarse clocks need no call whatever the host's clock source is.
+TEST(a_filter_sees_no_reading_of_a_clock_that_needs_no_call) {
+    struct timespec time;
+    forbid(SYS_clock_getres), forbid(SYS_clock_gettime);
+#ifdef __i386__
+    forbid(SYS_clock_gettime64);
+#endif
+    for (int i = 0; i < 100; i++) {
+        CHECK_EQ(clock_getres(CLOCK_MONOTONIC, &time), 0);
+        CHECK_EQ(clock_gettime(CLOCK_MONOTONIC_COARSE, &time), 0);
+        CHECK_EQ(clock_gettime(CLOCK_REALTIME_COARSE, &time), 0);
+        CHECK_ERRNO(syscall(SYS_clock_gettime, CLOCK_MONOTONIC_COARSE, &time), EXDEV);
+        CHECK_ERRNO(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time), EXDEV);
+        CHECK_ERRNO(syscall(SYS_clock_getres, CLOCK_PROCESS_CPUTIME_ID, &time), EXDEV);
+    }
+}
+
 TEST(a_filter_computes) {
     const struct { int operation; unsigned result; } all[] = {
         {BPF_ADD, 110}, {BPF_SUB, 104}, {BPF_MUL, 321}, {BPF_DIV, 35}, {BPF_OR, 107},

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
+use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use crate::udp::as_v6;
@@ -9,7 +10,7 @@ use crate::{Link, Protocol, SocketId, Stack};
 
 const QUEUED_LENGTH: usize = 3 + 8 + 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     pub at: Moment,
     /// The address that it was sent to.

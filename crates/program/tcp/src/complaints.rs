@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use state::{Map, Table};
 
 use crate::packet::Route;
-use crate::{Error, Protocol, Ready, SocketId, Stack};
+use crate::{Arrival, Error, Protocol, Ready, SocketId, Stack};
 
 /// For one socket. Later ones are dropped, as Linux drops them once the receive buffer is full.
 const MOST_QUEUED: usize = 128;
@@ -32,6 +32,7 @@ pub struct Notice {
     pub from: IpAddr,
     pub kind: u8,
     pub code: u8,
+    pub arrival: Arrival,
 }
 
 state::saved! {

@@ -1,6 +1,6 @@
 //! ICMP: answers to pings, and errors in both directions.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use smoltcp::wire::{
@@ -9,10 +9,11 @@ use smoltcp::wire::{
 use state::Moment;
 
 use crate::connection::{Ending, LEAST_SEGMENT};
+use crate::ip_options::Marking;
 use crate::packet::{HEADERS, IP_HEADER, Malformed, Route, start_packet};
 use crate::stack::LEAST_MTU;
 use crate::udp::UDP_HEADER;
-use crate::{Complaint, Error, Notice, Oversize, Protocol, Stack, State};
+use crate::{Arrival, Complaint, Error, Link, Notice, Oversize, Protocol, Stack, State};
 
 const ICMP_HEADER: usize = 8;
 /// An error quotes the offending packet's IP header and this much after it.
@@ -55,23 +56,34 @@ fn meaning(Notice { kind, code, .. }: Notice) -> (Error, bool) {
 }
 
 /// This stack's own word that nothing listens at one of its addresses.
-pub(crate) fn closed_port(to: SocketAddr, payload: &[u8]) -> Complaint {
+pub(crate) fn closed_port(now: Moment, route: Route, payload: &[u8]) -> Complaint {
+    let (to, Marking { hop_limit, class }) = (route.peer, Marking::USUAL);
+    let arrival = Arrival { at: now, to: route.local.ip(), link: Link::of(to.ip()), hop_limit, class };
     let (kind, code) = if to.is_ipv4() { (3, 3) } else { (1, 4) };
-    let notice = Some(Notice { from: to.ip(), kind, code });
+    let notice = Some(Notice { from: to.ip(), kind, code, arrival });
     Complaint { error: Error::ConnectionRefused, notice, detail: 0, to, quote: payload.to_vec() }
 }
 
 impl Stack {
-    pub(crate) fn receive_icmp(&mut self, now: Moment, from: Ipv4Addr, body: &[u8]) -> Result<(), Malformed> {
-        let icmp = Icmpv4Packet::new_checked(body)?;
+    pub(crate) fn receive_icmp(
+        &mut self,
+        arrival: Arrival,
+        from: Ipv4Addr,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let (now, icmp) = (arrival.at, Icmpv4Packet::new_checked(body)?);
         if !icmp.verify_checksum() {
             return Err(Malformed);
         }
         match icmp.msg_type() {
             Icmpv4Message::EchoRequest => self.send_icmp(now, from, Icmpv4Message::EchoReply, 0, body),
             Icmpv4Message::DstUnreachable | Icmpv4Message::TimeExceeded | Icmpv4Message::ParamProblem => {
-                let notice =
-                    Notice { from: from.into(), kind: icmp.msg_type().into(), code: icmp.msg_code() };
+                let notice = Notice {
+                    from: from.into(),
+                    kind: icmp.msg_type().into(),
+                    code: icmp.msg_code(),
+                    arrival,
+                };
                 self.receive_error(now, notice, body)?;
             }
             _ => {}

@@ -74,6 +74,8 @@ pub(crate) struct Marking {
 }
 
 impl Marking {
+    pub const USUAL: Marking = Marking { hop_limit: USUAL.hop_limit, class: USUAL.class };
+
     pub fn apply(self, packet: &mut [u8]) {
         if (self.hop_limit, self.class) == (USUAL.hop_limit, USUAL.class) {
             return;

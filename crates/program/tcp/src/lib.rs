@@ -53,4 +53,4 @@ pub use path_mtus::Oversize;
 pub use ports::LINK_LOCAL;
 pub use socket::{Family, Info, Protocol, Ready, Received, SocketId, State};
 pub use stack::{Config, Stack};
-pub use udp::Header;
+pub use udp::{Fields, Header};

@@ -110,6 +110,10 @@ impl Stack {
         } else {
             ip.payload()
         };
+        let arrival = || {
+            let (hop_limit, class) = (ip.hop_limit(), ip.dscp() << 2 | ip.ecn());
+            Arrival { at: now, to: to.into(), link: Link::Outside, hop_limit, class }
+        };
         match ip.next_header() {
             IpProtocol::Tcp => {
                 let (route, mut segment) = Segment::parse(from, to, body)?;
@@ -117,15 +121,8 @@ impl Stack {
                 self.receive_segment(now, route, &segment, journey);
                 Ok(())
             }
-            IpProtocol::Udp => {
-                let (hop_limit, class) = (ip.hop_limit(), ip.dscp() << 2 | ip.ecn());
-                self.receive_udp(
-                    Arrival { at: now, to: to.into(), link: Link::Outside, hop_limit, class },
-                    from,
-                    body,
-                )
-            }
-            IpProtocol::Icmp => self.receive_icmp(now, from, body),
+            IpProtocol::Udp => self.receive_udp(arrival(), from, body),
+            IpProtocol::Icmp => self.receive_icmp(arrival(), from, body),
             _ => Err(Malformed),
         }
     }

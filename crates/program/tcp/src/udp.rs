@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use serde::{Deserialize, Serialize};
 use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{IpProtocol, UdpPacket, UdpRepr};
 use state::Moment;
@@ -20,9 +21,16 @@ const QUEUED_HEADER: usize = 2 + 2 + 16;
 pub(crate) const UDP_HEADER: usize = 8;
 
 /// What a program may choose for one datagram, in place of its socket's choice.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub from: Option<IpAddr>,
+    pub v4: Fields,
+    pub v6: Fields,
+}
+
+/// Those that hold only if the datagram is of one family.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fields {
     pub hop_limit: Option<u8>,
     pub class: Option<u8>,
 }
@@ -71,8 +79,9 @@ impl Stack {
         let (to, options) = (route.peer.ip(), self.ip_options(id));
         let link = if is_for_many(to) { self.link_to_many(id, to) } else { Link::of(to) };
         let hop_limit = if to.is_multicast() { options.multicast_hop_limit } else { options.hop_limit };
+        let chosen = if to.is_ipv4() { header.v4 } else { header.v6 };
         let (hop_limit, class) =
-            (header.hop_limit.unwrap_or(hop_limit), header.class.unwrap_or(options.class));
+            (chosen.hop_limit.unwrap_or(hop_limit), chosen.class.unwrap_or(options.class));
         let arrival = Arrival { at: now, to, link, hop_limit, class };
         if is_for_many(to) {
             let comes_back = options.multicast_loops || link == Link::Loopback || !to.is_multicast();
@@ -83,7 +92,7 @@ impl Stack {
             self.send_udp_packet(now, id, route, Marking { hop_limit, class }, bytes)?;
             self.timing.note_write(id, Some(route.peer));
         } else if !self.deliver_datagram(route.reversed(), arrival, bytes) {
-            self.complain(route, closed_port(route.peer, bytes), true);
+            self.complain(route, closed_port(now, route, bytes), true);
         }
         Ok(bytes.len())
     }

@@ -92,9 +92,10 @@ fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     cx.keeping(&requests.passed, |cx| socket.send_as(cx, &mut buffer, envelope, flags, &requests))
 }
 
-/// With `MSG_TRUNC`, a datagram's whole length.
+/// With `MSG_TRUNC`, a datagram's whole length, but not that of a queued error.
 fn reported_length(received: &Received, flags: Flags) -> u64 {
-    (if flags.contains(Flags::TRUNCATED) { received.length } else { received.copied }) as u64
+    let wants_whole = flags.contains(Flags::TRUNCATED) && !flags.contains(Flags::ERROR_QUEUE);
+    (if wants_whole { received.length } else { received.copied }) as u64
 }
 
 fn recvfrom(

@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::datagrams::UDP_SEGMENT;
 use super::transport::{Envelope, Flags, OptionName, PeerCredentials, Received};
-use super::{OpenSocket, packet_reports};
+use super::{OpenSocket, interfaces, packet_reports};
 use crate::call::{Call, require};
 use crate::file::{Descriptor, Fd};
 use crate::task::{CapabilitySet, Pid};
@@ -55,21 +55,32 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
             (SOL_SOCKET, _) => return Err(Errno::EINVAL),
             UDP_SEGMENT => requests.segment = Some(u16::read_from_bytes(data).map_err(|_| Errno::EINVAL)?),
             (SOL_IP, IP_PKTINFO) => {
-                let [_, from, _] = <[[u8; 4]; 3]>::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
+                let [index, from, _] = <[[u8; 4]; 3]>::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
+                require_interface(cx, index)?;
                 requests.header.from = Some(from.into());
             }
             (SOL_IPV6, IPV6_PKTINFO | IPV6_2292PKTINFO) => {
-                requests.header.from = Some((*data.first_chunk::<16>().ok_or(Errno::EINVAL)?).into());
+                let (from, rest) = data.split_first_chunk::<16>().ok_or(Errno::EINVAL)?;
+                require_interface(cx, *rest.first_chunk().ok_or(Errno::EINVAL)?)?;
+                requests.header.from = Some((*from).into());
             }
-            (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_HOPLIMIT | IPV6_2292HOPLIMIT) => {
-                requests.header.hop_limit = byte_in(data)?
+            (SOL_IP, IP_TTL) => {
+                requests.header.v4.hop_limit = Some(byte_in(data)?.filter(|&it| it > 0).ok_or(Errno::EINVAL)?)
             }
-            (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS) => requests.header.class = byte_in(data)?,
+            (SOL_IP, IP_TOS) => requests.header.v4.class = byte_in(data)?,
+            (SOL_IPV6, IPV6_HOPLIMIT | IPV6_2292HOPLIMIT) => requests.header.v6.hop_limit = byte_in(data)?,
+            (SOL_IPV6, IPV6_TCLASS) => requests.header.v6.class = byte_in(data)?,
             _ => {}
         }
         bytes = bytes.get(header.len.next_multiple_of(cx.dialect.word_size())..).unwrap_or_default();
     }
     Ok(requests)
+}
+
+/// Zero stands for any.
+fn require_interface(cx: &Call, index: [u8; 4]) -> Result<(), Errno> {
+    let index = u32::from_le_bytes(index);
+    require(index == 0 || interfaces::all(cx.kernel).any(|it| it.index == index), Errno::ENODEV)
 }
 
 /// A byte, or an integer that fits in one, or -1 for the socket's own.

@@ -37,7 +37,7 @@ impl OpenSocket {
         let (len, is_corked) = (buffer.remaining(), self.is_corked(cx, flags));
         if segment == 0 || len <= segment {
             return match is_corked {
-                true => self.send_part(cx, buffer, envelope.name, flags),
+                true => self.send_part(cx, buffer, envelope.name, requests.header, flags),
                 false => Ok(udp.send_datagram(cx, buffer, &envelope.name, requests.header)? as u64),
             };
         }

@@ -139,7 +139,15 @@ impl Inet {
         let complaint = cx.kernel.with_stack(|stack| stack.take_complaint(self.id)).ok_or(Errno::EAGAIN)?;
         let (copied, length) = (buffer.put(&mut cx.guest(), &complaint.quote)?, complaint.quote.len());
         let envelope = Envelope { name: inet_address::to_name(complaint.to), ..Envelope::default() };
-        Ok(Received { copied, length, envelope, complaint: Some(complaint.into()), ..Received::default() })
+        let arrival = complaint.notice.map(|it| it.arrival);
+        Ok(Received {
+            copied,
+            length,
+            envelope,
+            arrival,
+            complaint: Some(complaint.into()),
+            ..Received::default()
+        })
     }
 
     /// It never waits. With no port left, it fails.

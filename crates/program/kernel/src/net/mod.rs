@@ -45,6 +45,8 @@ state::saved! {
         /// Only for sockets on which something was set.
         settings: WeighedMap<FileId, options::Settings, 72>,
         corked: state::Weighed<FileId, cork::Corked, 84>,
+        /// For those whose first part came with control messages.
+        corked_headers: state::Map<FileId, tcp::Header, 156>,
         inboxes: inbox::Inboxes,
         unix: unix::Endpoints,
         /// The netlink sockets that chose their own port.
@@ -69,6 +71,7 @@ impl Network {
             stack: tcp::Stack::new(config),
             settings: WeighedMap::default(),
             corked: Default::default(),
+            corked_headers: Default::default(),
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),

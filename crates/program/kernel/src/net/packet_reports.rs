@@ -85,7 +85,7 @@ pub(super) fn for_complaint(complaint: &Complaint) -> (OptionName, Vec<u8>) {
     const ICMP6: u8 = 3;
     let (head, from) = match complaint.notice {
         None => ([LOCAL, 0, 0, 0], None),
-        Some(Notice { from, kind, code }) => {
+        Some(Notice { from, kind, code, .. }) => {
             ([if from.is_ipv4() { ICMP } else { ICMP6 }, kind, code, 0], Some(from))
         }
     };

@@ -346,7 +346,7 @@ impl FileOps for Socket {
 
     fn close(&self, cx: &mut Call, file: &OpenFile) {
         cx.kernel.net.settings.remove(&file.id);
-        cx.kernel.net.corked.remove(&file.id);
+        cx.kernel.net.take_corked(file.id);
         self.deref().close(cx);
     }
 }

@@ -1,6 +1,7 @@
 //! The filters that a program puts on its own calls. See seccomp(2). They are the program's affair, and the
 //! sandbox's own confinement doesn't depend on them.
 
+mod clocks;
 mod program;
 
 use abi::{Errno, Registers, SigInfo, Signal};
@@ -179,7 +180,11 @@ impl Call<'_> {
         const SYS_SECCOMP: i32 = 1;
         const LARGEST_ERRNO: u32 = 4095;
         let (number, architecture) = (registers.rax as u32, if is_of_i386 { I386 } else { X86_64 });
-        if self.kernel.seccomp.mode_of(self.tid)? == Mode::Strict {
+        let mode = self.kernel.seccomp.mode_of(self.tid)?;
+        if self.is_no_call_on_linux(registers, is_of_i386) {
+            return None;
+        }
+        if mode == Mode::Strict {
             return (!is_allowed_strictly(number, architecture)).then(|| {
                 self.end_thread(ExitStatus::Killed(Signal::SIGKILL));
                 Verdict::Ended

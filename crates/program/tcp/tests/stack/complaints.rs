@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use smoltcp::wire::{Icmpv4Packet, IpProtocol, Ipv4Packet};
-use tcp::{Complaint, Error, Family, IpOptions, Notice, Oversize, Protocol, Ready, SocketId};
+use tcp::{Arrival, Complaint, Error, Family, IpOptions, Link, Notice, Oversize, Protocol, Ready, SocketId};
 
 use crate::script::{Script, ip_packet};
 use crate::{CLIENT, SERVICE, reload};
@@ -69,7 +69,9 @@ fn the_queue_of_errors_names_the_router_and_the_datagram_and_is_bounded() {
     (0..1000).for_each(|_| reject(&mut script, &sent[0], [11, 0], 0));
     reload(&mut script.stack, &mut script.records);
 
-    let notice = Some(Notice { from: ROUTER.into(), kind: 11, code: 0 });
+    let (at, to) = (script.now, script.stack.address().into());
+    let arrival = Arrival { at, to, link: Link::Outside, hop_limit: 64, class: 0 };
+    let notice = Some(Notice { from: ROUTER.into(), kind: 11, code: 0, arrival });
     let expected =
         Complaint { error: Error::HostUnreachable, notice, detail: 0, to: PEER, quote: b"query".into() };
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| script.stack.take_complaint(id))), vec![expected; 128]);
