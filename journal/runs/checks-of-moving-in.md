@@ -45,7 +45,7 @@ A Debian 12 root of 260 MB, with PostgreSQL, nginx, cron and rsyslog, moved in a
 Two leaks that it found are [mended](../bugs/leftovers-of-commands.md).
 
 - A restart for health gives a stop script 2.5 s, whatever `--grace` other commands name, and only the log tells of its failure. The manual now says so.
-- `--secret` takes a path in `/proc`, where no file appears, and one in `/dev`, where it replaces the device.
-- A tar with a volume label, and a gzip file that is padded with zeros, are refused without their cause.
+- `--secret` took a path in `/proc`, where no file appeared, and one in `/dev`, where it replaced the device. Both are now refused. `--copy` still takes them, as in 0.3.
+- A tar with a volume label, and a gzip file that is padded with zeros, were refused without their cause. Both are now read. A GNU label has no magic and no size, so such a tar is copied without it, as a packed one is unpacked.
 
 **Not tried:** the default grace, a failing disk during a deletion, five replicas, and release 0.3 beside any of this.

@@ -1,6 +1,7 @@
 //! Laying secrets over a program's files. From then on each is a copy like any other, in its exports and backups too.
 
 use std::collections::{BTreeMap, btree_map};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::Cluster;
@@ -113,6 +114,10 @@ impl<'a> Secrets<'a> {
         for Wanted { name, path, version: choice } in wanted {
             let path = sandbox::base::place_of_copy(&program, name, path)
                 .with_context(|| format!("the secret {name} can't go to {path}"))?;
+            ensure!(
+                !is_the_kernels(&path),
+                "the secret {name} can't go to {path}, since that folder is the kernel's: choose another, such as /run"
+            );
             let held = old
                 .secrets
                 .iter()
@@ -162,6 +167,12 @@ impl<'a> Secrets<'a> {
         }
         Ok(ProgramSpec { listing: None, ..program })
     }
+}
+
+/// A file there would be hidden, or take the place of a device.
+fn is_the_kernels(path: &str) -> bool {
+    ["/proc", "/sys", "/dev"].iter().any(|folder| Path::new(path).starts_with(folder))
+        && !path.starts_with("/dev/shm/")
 }
 
 /// A program's files are in order of path.

@@ -64,8 +64,13 @@ fn a_root_and_each_of_its_tars_give_the_files_that_linux_shows() {
         ("posix0.1.tar", "-S --format=posix --sparse-version=0.1 -C old ."),
         ("incremental.tar", "-S -g snapshot -C old ."),
         ("beneath.tar", "-S $PWD/old"),
+        ("labelled.tar", "-S -V 'Monday, all disks' -C old ."),
+        ("labelled-posix.tar", "-S --format=posix -V Monday old"),
+        ("padded.tar.gz", "-Sz -V Monday -C old ."),
     ];
     tars.iter().for_each(|(name, options)| drop(shell(&folder, &format!("tar -cf {name} {options}"))));
+    // As when it has been written to a tape, or by `dd conv=sync`.
+    shell(&folder, "truncate -s +100000 padded.tar.gz");
     let gone = "[ -c /dev/null -a ! -e /run/app/pid -a ! -e /srv/disk ]";
     for image in tars.map(|(name, _)| name).into_iter().chain(["old"]) {
         let finished = run(&folder, image, &format!("{look}; {gone}"));

@@ -194,6 +194,9 @@ fn a_secret_is_sealed_and_no_restored_or_wiped_etcd_takes_it_back_from_its_servi
         assert_eq!(cluster.ok("exec app -- cat /run/key"), format!("{SECRET}-{number}"));
     };
     set(1);
+    for path in ["/proc/key", "/sys/key", "/dev/null", "/dev/shm/../key"] {
+        cluster.refused(&format!("run app --secret key:{path} -- sleep 600"), "is the kernel's");
+    }
     write(&cluster, "fleet", "app --secret key:/run/key -- sleep 600");
     cluster.ok("apply -f fleet");
     lost_etcd::back_up(&cluster);

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
 
+use flate2::bufread::GzDecoder;
 use image::BlobStore;
 use model::{CopiedContent, CopiedFile};
 use tar::EntryType;
@@ -89,7 +90,18 @@ impl Layers {
 /// With the same limit as for an image's layers.
 pub(super) fn unpack_into(packed: impl Read, into: &mut dyn Write) -> io::Result<()> {
     let room = Cell::new(SPARE_BYTES);
-    io::copy(&mut spending(decompress(earning(packed, &room))?, &room), into).map(drop)
+    let (mut plain, mut first) = (spending(decompress(earning(packed, &room))?, &room), Vec::new());
+    plain.by_ref().take(size_of::<tar::Header>() as u64).read_to_end(&mut first)?;
+    // GNU tar leaves most fields of a label empty, and the library refuses such a header.
+    if first.len() < size_of::<tar::Header>() || !is_label(tar::Header::from_byte_slice(&first)) {
+        into.write_all(&first)?;
+    }
+    io::copy(&mut plain, into).map(drop)
+}
+
+/// Whether it only names the volume, as after `tar --label`.
+pub(super) fn is_label(header: &tar::Header) -> bool {
+    header.entry_type() == EntryType::new(b'V')
 }
 
 fn earning(packed: impl Read, room: &Cell<u64>) -> impl Read {
@@ -174,10 +186,38 @@ impl<R: Read, F: Fn(u64) -> Option<()>> Read for Metered<R, F> {
     }
 }
 
+/// Reads one member after another. The library's own reader takes the zeros that fill a last block for a damaged one.
+struct Gzip<R>(Option<GzDecoder<R>>);
+
+impl<R: BufRead> Read for Gzip<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = &mut self.0 {
+            let count = member.read(into)?;
+            if count > 0 || into.is_empty() {
+                return Ok(count);
+            }
+            let has_more = skip_zeros(member.get_mut())?;
+            self.0 = self.0.take().filter(|_| has_more).map(|ended| GzDecoder::new(ended.into_inner()));
+        }
+        Ok(0)
+    }
+}
+
+/// Returns whether anything else follows.
+fn skip_zeros(rest: &mut impl BufRead) -> io::Result<bool> {
+    loop {
+        let bytes = rest.fill_buf()?;
+        match bytes.iter().take_while(|&&byte| byte == 0).count() {
+            0 => return Ok(!bytes.is_empty()),
+            zeros => rest.consume(zeros),
+        }
+    }
+}
+
 fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     let mut layer = BufReader::new(layer);
     Ok(match layer.fill_buf()? {
-        [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(layer)),
+        [0x1f, 0x8b, ..] => Box::new(Gzip(Some(GzDecoder::new(layer)))),
         [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(layer)?),
         [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(lzma_rust2::XzReader::new(layer, true)),
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => {

@@ -38,6 +38,9 @@ impl Source {
         for member in tar::Archive::new(&file).entries_with_seek()? {
             // The library's words would quote what it has found in the place of a header.
             let member = member.map_err(|_| ImageError::CutOff)?;
+            if member.header().entry_type().is_pax_global_extensions() || layer::is_label(member.header()) {
+                continue;
+            }
             let (name, start) = (tidy(&member.path()?), member.raw_file_position());
             let is_sparse = member.header().entry_type().is_gnu_sparse();
             let stored = if is_sparse { member.header().entry_size()? } else { member.size() };

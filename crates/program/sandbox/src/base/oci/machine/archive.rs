@@ -13,7 +13,7 @@ use tar::EntryType;
 
 use super::{Machine, Omission};
 use crate::base::oci::ImageError;
-use crate::base::oci::layer::{Addition, Member, Metered, confine};
+use crate::base::oci::layer::{Addition, Member, Metered, confine, is_label};
 
 const BLOCK: u64 = 512;
 const LONGEST_HEADER: u64 = 1 << 20;
@@ -42,7 +42,8 @@ impl Machine {
         for entry in archive.entries()? {
             let mut member = Member::of(entry?)?;
             let kind = member.entry.header().entry_type();
-            let Some(path) = inside(&member.path).filter(|_| !kind.is_pax_global_extensions()) else {
+            let is_file = !kind.is_pax_global_extensions() && !is_label(member.entry.header());
+            let Some(path) = inside(&member.path).filter(|_| is_file) else {
                 continue;
             };
             let is_device = matches!(kind, EntryType::Char | EntryType::Block);
@@ -75,8 +76,6 @@ impl Machine {
                     }
                     self.layers.add(addition)?
                 }
-                // The label of a volume, or the like.
-                None if kind == EntryType::new(b'V') => {}
                 None => self.omit(Omission::Unreadable, &path),
             }
         }
