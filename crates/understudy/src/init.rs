@@ -1,5 +1,7 @@
 //! `understudy init`
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port};
 use ipnet::Ipv4Net;
@@ -46,14 +48,16 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     };
     home.found(&cluster)?;
 
-    println!("Made a cluster in {}. Keep its `authority` folder private.", home.path().display());
+    // Nothing is printed until all is made: a reader that leaves early ends the command.
+    let mut steps =
+        vec![format!("Made a cluster in {}. Keep its `authority` folder private.", home.path().display())];
     for (role, initial, addresses) in [(Role::Etcd, 'e', cluster.etcd), (Role::Control, 'c', cluster.control)]
     {
         for (number, address) in (1..).zip(addresses) {
             let holder = Identity::new(role, &format!("{initial}{number}"))?;
-            issue::issue(home, holder, Some(MachineConfig::at(address)), None)?;
+            steps.push(issue::issue(home, holder, Some(MachineConfig::at(address)), None)?);
         }
     }
-    println!("Once those run, add three nodes or more, and gateways, with `understudy token`.");
-    Ok(())
+    steps.push("Once those run, add three nodes or more, and gateways, with `understudy token`.".into());
+    Ok(writeln!(io::stdout(), "{}", steps.join("\n"))?)
 }

@@ -73,30 +73,31 @@ pub fn main(home: &Home, Arguments { holder, out }: Arguments) -> Result<()> {
     if holder.role() == Role::Gateway && machine.as_ref().is_some_and(MachineConfig::lacks_realm) {
         eprintln!("To serve other machines, this gateway will need {}.", crate::gateway::REALM_OPTIONS);
     }
-    issue(home, holder, machine, out)
+    println!("{}", issue(home, holder, machine, out)?);
+    Ok(())
 }
 
+/// Returns what is to be done with the new folder.
 pub fn issue(
     home: &Home,
     holder: Identity,
     machine: Option<MachineConfig>,
     out: Option<PathBuf>,
-) -> Result<()> {
+) -> Result<String> {
     let (role, name) = (holder.role(), holder.name());
     let issued = Home::new(out.unwrap_or_else(|| home.issued_folder().join(format!("{role}-{name}"))))?;
     home.issue(holder, machine.as_ref(), &issued)?;
     let folder = issued.path().display();
-    match machine.map(|machine| machine.listen.ip()) {
+    Ok(match machine.map(|machine| machine.listen.ip()) {
         Some(ip) => {
-            println!("Copy {folder} to {ip}:/etc/understudy/{role}, and enable understudy-{role} there.")
+            format!("Copy {folder} to {ip}:/etc/understudy/{role}, and enable understudy-{role} there.")
         }
         None if role == Role::Monitor => {
             set_up_prometheus(&issued)?;
-            println!("Start Prometheus with: prometheus --config.file {folder}/prometheus.yml");
+            format!("Start Prometheus with: prometheus --config.file {folder}/prometheus.yml")
         }
-        None => println!("Give {folder} to {name}, who sets UNDERSTUDY_HOME to it."),
-    }
-    Ok(())
+        None => format!("Give {folder} to {name}, who sets UNDERSTUDY_HOME to it."),
+    })
 }
 
 fn set_up_prometheus(monitor: &Home) -> Result<()> {

@@ -56,6 +56,13 @@ fn assert_explains(mut command: Command, cause: &str, next_step: &str) {
 }
 
 #[test]
+fn init_makes_every_folder_though_nobody_reads_what_it_prints() {
+    let (papers, (_, unread)) = (Papers(TempDir::new().unwrap()), std::io::pipe().unwrap());
+    assert!(papers.command("init --etcd 127.0.0.1:1").stdout(unread).status().unwrap().success());
+    assert!(papers.path("issued/control-c1/machine.toml").exists());
+}
+
+#[test]
 fn a_wrong_flag_key_or_address_is_named() {
     let papers = Papers::new();
     assert_explains(papers.command("status --jsno"), "'--jsno'", "'--json'");
