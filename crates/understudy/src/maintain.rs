@@ -18,7 +18,7 @@ use crate::drain::REMIND_EVERY;
 use crate::machines::Machines;
 use crate::operator::with_cluster;
 
-/// Hand some nodes' primaries over, and keep their seats while they are away
+/// Hand some nodes' primaries over, and keep their replicas while they are away
 ///
 /// Their services have two copies meanwhile, and on their return only what has changed is copied. Their replicas are
 /// replaced after all if the time runs out, or another node is lost. `drain` keeps three copies throughout.
@@ -63,7 +63,7 @@ pub fn main(home: &Home, Arguments { machines, length, done }: Arguments) -> Res
         for &node in &nodes {
             await_each(cluster, node, |fleet| need_for(fleet, node)).await?;
         }
-        nodes.iter().for_each(|node| println!("{node} may be stopped, and keeps its seats until {until}"));
+        nodes.iter().for_each(|node| println!("{node} may be stopped, and keeps its replicas until {until}"));
         println!("Afterwards, run `understudy maintain {} --done`.", machines.names.join(" "));
         Ok(())
     })

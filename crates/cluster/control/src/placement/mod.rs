@@ -54,7 +54,9 @@ pub enum Refusal {
     NoRoom(Replicas, ByteSize, Obstacles),
     #[error("the other racks could no longer take over if rack {0} were lost: add nodes, or lower --reserve")]
     NoSpareRack(String),
-    #[error("the replica of {0} has nowhere to go ({1}): add or undrain a node first")]
+    #[error(
+        "the replica of {0} has nowhere to go ({1}): add or undrain a node first, or use `understudy maintain` for a short absence"
+    )]
     NowhereToGo(ServiceName, Obstacles),
 }
 
