@@ -81,6 +81,8 @@ def one_by_one(command):
 
 def run_each_way(options, files, command, cases):
     sandbox = [options.understudy, "sandbox", "--copy", ".:/tmp/suite", "--workdir", "/tmp/suite"]
+    # The same as natively. A case maps until it is refused, and each restore makes all of its mappings anew.
+    sandbox += ["--sysctl", "vm.max_map_count=" + Path("/proc/sys/vm/max_map_count").read_text().strip()]
     ways = {
         "native": APART,
         "sandboxed": [*sandbox, "--"],
