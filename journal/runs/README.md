@@ -15,6 +15,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [An independent check of moving in, reloads and freeing](checks-of-moving-in.md)
 - [Independent checks of lost racks, clients and upgrades](checks-of-racks-and-upgrades.md)
 - [An independent check of the faster paths, five replicas and 32-bit programs](checks-of-the-faster-paths.md)
+- [An independent check of the manual, and a run of the conformance suites](checks-of-the-manual.md)
 - [An independent check of the third design](checks-of-the-third-design.md)
 - [An independent check of timestamps and the last fixes of losses](checks-of-timestamps.md)
 - [An independent check of wide mappings](checks-of-wide-mappings.md)
