@@ -2,7 +2,7 @@
 Area: Replication
 
 - **Showed.** A primary lost power on a crowded machine, while one backup's packets left 40 to 50 ms late. Clients waited 16.2 s, through five terms, and 7 s of that came after the delay had ended. Nothing was lost.
-- **Found by** an independent check of the promises, by a model.
+- **Found by** [an independent check of the promises](../runs/checks-of-0.4-promises.md), by a model.
 - **Cause.** A backup is reluctant if its node is short of cores, loses 30% to its hypervisor, or is to lead nothing. It then ranks itself last, which the others don't know.
   So if two requests for pre-votes crossed, the reluctant one stood aside for the other, and the other for it, by the order that all compute. Both woke together, and neither stands aside twice, so they split the vote.
   Each new term began that again, and after three the pause grew as if the disks were slow: to 3.3 s, and then 9.6 s. Both backups had just handed over for want of cores.

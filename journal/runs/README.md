@@ -9,6 +9,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [An independent check before the release](checks-before-the-release.md)
 - [An independent check of the parity, voting from the log, and changed lines](checks-of-0.4-disks.md)
 - [The checks of the fixes for known losses](checks-of-0.4-losses.md)
+- [The promises of 0.4, checked from outside](checks-of-0.4-promises.md)
 - [An independent check of quick failovers, backups and rollouts](checks-of-backups-and-rollouts.md)
 - [An independent check of cold copies, merged starts and the whole machine, by a model](checks-of-cold-copies-and-the-machine.md)
 - [An independent check of kept copies and repairs](checks-of-kept-copies.md)

@@ -14,7 +14,9 @@ It shares nothing with the [campaign](../../docs/internals/campaign.md), and is 
 The standard set has 27 scenarios, and does not change. No line of the lists below is ever dropped or made weaker, and no run is repeated to make it pass.
 A promise counts as broken even where a document admits the exception. Only time with no majority or no gateway excuses a wait.
 
-## The latest result
+## The result for 0.3
+
+[The runs on 0.4](checks-of-0.4-promises.md) have a page of their own.
 
 At 28dbb62, all 27 scenarios ran on a real disk, and 20 held. **The run at 2 GB is not whole:** it had the 15 small scenarios and three of the 12 large ones, and 14 held.
 Neither showed a **reset, lost update or wrong answer.** One verdict of forgotten writes was [the judge's mistake](checks-before-the-release.md#the-final-runs), as its record shows.
