@@ -55,15 +55,15 @@ Clients are patient, impatient (0.1 to 1 s) and UDP. Most rounds have a slow mac
 |---|---|---|
 | Calls and UDP, with crashes, drains and power cuts | 2 (dev, 60abcd99) | **3.03 s**, after a power cut |
 | Five replicas, two faults at once, and resizes | 2 (dev, 60abcd99), 6 (release) | 0.9, 2.0 s |
-| Rollouts that restart, some bad or interrupted, with each start counted | 2 (dev, 60abcd99), 3 (release) | 1.5, 2.0 s |
+| Rollouts that restart, some bad or interrupted, with each start counted | 2 (dev, 60abcd99), 3 (release), 12 (dev, ab81c04c) | 1.5, 2.0, 0.9 s |
 | Backups and the archive, as copies and in place, some interrupted | 2 (dev, 60abcd99), 3 and 6 (release), 11 (dev, ab81c04c) | 1.4, 1.7, 1.1, 1.8 s |
-| A viewer, a revoked admin, an operator's slips, and `--connect-to` | 3 (release) | **16.2 s: [a bug, now mended](../bugs/both-stand-aside.md)** |
+| A viewer, a revoked admin, an operator's slips, and `--connect-to` | 3 (release), 12 (dev, ab81c04c) | **16.2 s: [a bug, now mended](../bugs/both-stand-aside.md)**; 1.6 s |
 | Nodes that return, some with old disks | 4 (release) | 1.2 s. Once the copies had not moved back in 40 s |
 | Maintenance, SIGTERM, and two faults in a row beside a slow disk | 7 (dev, e92282aa), 11 (dev, ab81c04c) | 1.9, 2.8 s |
 | The upgrade from 2f1c1fe4, node by node, with a fault at each | 5 (release), 10 (dev, ab81c04c) | 1.0, **3.7 s** |
 | A second site: a takeover that meets a fault, and the first site's return | 8 and 9 (dev, ab81c04c) | **5.0 s** after a power cut; **6.6 s** as a node and a gateway returned |
 
-These 17 runs had 324 faults, 840,000 answers by TCP, 240,000 by UDP, 157,000 calls, and 6,700 requests that were given up. None had a wrong byte or answer. The takeovers lost 2.1 and 7.6 s of answers, and the first site stayed silent.
+These 19 runs had 338 faults, 890,000 requests by TCP, 255,000 answers by UDP, 167,000 calls, and 7,000 requests that were given up. None had a wrong byte or answer. The takeovers lost 2.1 and 7.6 s of answers, and the first site stayed silent.
 In the stalls of 3.03, 3.7 and 6.6 s, `status` blamed an overloaded machine, and just before the last the primaries got under 0.1 cores. They were not traced further.
 
 Four runs with seed 1 are not counted. Two reported resets and duplicates that were the script's own: its peer left before the last read, and it counted two ports as one.
