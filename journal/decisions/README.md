@@ -2,6 +2,10 @@
 
 Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 
+## Disks and files
+
+- [A log that no commit waits for takes a second flush, and no double](spared-log.md)
+
 ## Epochs
 
 - [The replicas' allocator, and huge pages](allocator.md)

@@ -3,6 +3,7 @@ Area: Epochs
 
 - **Problem.** Disks took three to four times the bytes of the logs, and a replica's files up to 2.8 times its image. Nobody had traced either.
 - **Choice.** Guard the log's last batch with one block of parity, and not with a double. Save a fill when it ends, and reuse its segments. Keep no second whole image.
+- **Since then** the double is back, since [the parity lost a write](../bugs/run-of-damage.md). [The bytes were traced again](spared-log.md).
 - **Result.** Over 450 s disks take 1.54 times the logs' bytes, and about 1.37 without the inodes that a file system with a journal doesn't write. The old code took 3.6 times in its first 90 s, and would take about 2.6 in the long run, by arithmetic.
   Files rest below twice the image. **Missed:** while a whole image is written they reach 128 MB and 2.55 times the image, against a target of twice.
 

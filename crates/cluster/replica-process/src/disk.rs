@@ -54,6 +54,8 @@ pub(super) struct Disk {
     told_of_lack: bool,
     /// The last entry that was handed to the store.
     written: Position,
+    /// The index of the last that a sync has been asked for.
+    asked_to_sync: u64,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
     /// For how long one of those has waited with none finishing, and as of when.
     sync_wait: Option<(Duration, Instant)>,
@@ -129,6 +131,7 @@ impl Disk {
                 awaits_reads: false,
                 told_of_lack: false,
                 written: Position::default(),
+                asked_to_sync: u64::MAX,
                 turns,
                 syncs: VecDeque::new(),
                 sync_wait: None,
@@ -251,9 +254,12 @@ impl Disk {
         Earlier::take(&self.folder)
     }
 
-    /// If it `may_wait`, the sync may be finished on return, and nothing will wake the caller for that.
-    pub fn sync(&mut self, id: SyncId, may_wait: bool) {
-        let ticket = if may_wait { self.store.sync_here() } else { self.store.sync() };
+    /// If the replica can wait, the sync may be finished on return, and nothing will wake the caller for that.
+    pub fn sync(&mut self, id: SyncId, replica: &TimedReplica) {
+        // As on the backup that is spared: the others have committed part of what this sync is for.
+        let asked_before = std::mem::replace(&mut self.asked_to_sync, self.written.index);
+        self.store.set_unhurried(replica.heard_committed() > Some(asked_before));
+        let ticket = if replica.is_idle_while_syncing() { self.store.sync_here() } else { self.store.sync() };
         self.syncs.push_back((ticket, id, self.written));
     }
 

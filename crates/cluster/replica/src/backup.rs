@@ -43,7 +43,7 @@ pub(crate) struct Following {
     gap: Option<u32>,
     pub ack_due: bool,
     acknowledged: u64,
-    unapplied: Unapplied,
+    pub unapplied: Unapplied,
     /// Entries that came during a copy, and the position before them. They may be just what follows it.
     early: Option<(Position, Vec<Entry>)>,
 }

@@ -7,7 +7,7 @@
 //! The last batch has none after it, and damage to it leaves what a torn write may. So a small one is written with a *guard*
 //! in the same flush: a parity and a second copy, for [`mending`]. A large one is *exposed*, and counts as durable only once
 //! another has followed it. The slower a disk is over any flush, the more bytes a second one is worth, and the larger the
-//! batches that are guarded by a copy alone.
+//! batches that are guarded by a copy alone. If no commit waits for a batch, its bytes count for more than its time.
 //!
 //! A guard must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
 //! each overwrites the guard of the one before last.
@@ -34,6 +34,8 @@ const ZEROS_AT_ONCE: usize = 256 << 10;
 const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing more than this costs more than another flush.
 const LARGEST_SMALL: usize = mending::MOST_BLOCKS * BLOCK;
+/// And more than this costs far more bytes than an empty batch does.
+const LARGEST_UNHURRIED: usize = 8 * BLOCK;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
 /// From this on a flush is worth the bytes that a modest disk writes meanwhile, at this many in a second.
@@ -193,10 +195,11 @@ impl Log {
         self.least_flushes[0].min(self.least_flushes[1])
     }
 
-    fn largest_guarded(&self) -> usize {
+    fn largest_guarded(&self, is_unhurried: bool) -> usize {
         match self.least_flush() {
             _ if self.latency >= SLOW_FLUSH => usize::MAX,
             flush if flush >= DEAR_FLUSH => (flush.min(SLOW_FLUSH).as_secs_f64() * MODEST_RATE) as usize,
+            _ if is_unhurried => LARGEST_UNHURRIED,
             _ => LARGEST_SMALL,
         }
     }
@@ -212,11 +215,12 @@ impl Log {
             .is_some_and(|segment| segment.gap.start + self.last_guard + needed <= segment.gap.end)
     }
 
-    /// Makes the records durable, and returns the room that they took. After an error, the same records
-    /// must be written next: the batch may have landed, and must not also turn up in another place.
-    pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let mut batch = self.salt.seal(self.next_batch, records, self.largest_guarded());
-        let (is_small, is_guarded) = (batch.room() <= LARGEST_SMALL, batch.room() <= self.largest_guarded());
+    /// Makes the records durable, and returns the room that they took. After an error, the same call
+    /// must come next: the batch may have landed, and must not also turn up in another place.
+    pub fn write(&mut self, records: &[Record], is_unhurried: bool) -> io::Result<u64> {
+        let largest_guarded = self.largest_guarded(is_unhurried);
+        let mut batch = self.salt.seal(self.next_batch, records, largest_guarded);
+        let (is_small, is_guarded) = (batch.room() <= LARGEST_SMALL, batch.room() <= largest_guarded);
         let room = batch.room() as u64;
         let guard = if is_guarded { room + u64::from(is_small) * BLOCK as u64 } else { 0 };
         let needed = room + guard;

@@ -226,6 +226,7 @@ struct Progress {
     checkpointing: AtomicBool,
     urgency: Mutex<Urgency>,
     awaits_vote: AtomicBool,
+    is_unhurried: AtomicBool,
     awaits_blob: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
 }
@@ -639,6 +640,11 @@ impl Store {
     /// Whether a vote waits behind the backlog, whose own syncs are then of use to nobody.
     pub fn await_vote(&self, awaits: bool) {
         self.progress.awaits_vote.store(awaits, Ordering::Relaxed);
+    }
+
+    /// Whether commits go on without this log, whose syncs may then take a second flush to save bytes.
+    pub fn set_unhurried(&self, is_unhurried: bool) {
+        self.progress.is_unhurried.store(is_unhurried, Ordering::Relaxed);
     }
 
     fn push(&mut self, record: Record) {

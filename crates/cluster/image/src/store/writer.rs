@@ -94,6 +94,7 @@ pub struct Writer {
     gathered: Vec<Record>,
     gathered_size: u64,
     ticket: Option<Ticket>,
+    is_unhurried: bool,
     quick_flushes: u32,
     last_flush: Duration,
     checkpoints: u64,
@@ -123,6 +124,7 @@ impl Writer {
             gathered: Vec::new(),
             gathered_size: 0,
             ticket: None,
+            is_unhurried: false,
             quick_flushes: 0,
             last_flush: Duration::ZERO,
             checkpoints: 0,
@@ -248,12 +250,13 @@ impl Writer {
             self.gathered.push(record);
         }
         self.ticket = self.ticket.max(ticket);
+        self.is_unhurried = self.progress.is_unhurried.load(Ordering::Relaxed);
     }
 
     fn write_gathered(&mut self) -> io::Result<()> {
         if !self.gathered.is_empty() {
             let (began, quick_flushes) = (Instant::now(), std::mem::take(&mut self.quick_flushes));
-            let room = self.log.write(&self.gathered)?;
+            let room = self.log.write(&self.gathered, self.is_unhurried)?;
             let took = began.elapsed();
             let lately = took.min(std::mem::replace(&mut self.last_flush, took));
             self.progress.flush_time.store(lately.as_micros() as u64, Ordering::Relaxed);
@@ -270,7 +273,7 @@ impl Writer {
         Arc::clone(&self.disk).retries.until_done(|| self.write_gathered())?;
         if let Some(Ticket(ticket)) = self.ticket.take() {
             if self.log.is_exposed() {
-                self.disk.retries.until_done(|| self.log.write(&[]))?;
+                self.disk.retries.until_done(|| self.log.write(&[], false))?;
             }
             self.progress.durable.store(ticket, Ordering::SeqCst);
             if !self.progress.hushed.load(Ordering::SeqCst) {
@@ -283,7 +286,7 @@ impl Writer {
     /// The last batch may stay the last for long, so any damage to it should be noticed.
     fn prepare_for_lull(&mut self) -> io::Result<()> {
         if self.log.wants_follower() {
-            self.disk.retries.until_done(|| self.log.write(&[]))?;
+            self.disk.retries.until_done(|| self.log.write(&[], false))?;
         }
         let is_spare_free = self.background.is_none() && self.copy.is_none();
         self.log.remove_files(Vec::from_iter(

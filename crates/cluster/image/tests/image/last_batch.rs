@@ -207,22 +207,42 @@ impl Writes for Counting {
     }
 }
 
-#[test]
-fn a_small_batch_is_written_twice_with_one_block_more() {
+/// How many blocks a new store writes for the sync of one batch.
+fn blocks_written(size: usize, is_unhurried: bool) -> usize {
     let (folder, blocks) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let counter = Arc::clone(&blocks);
     let device = move || Box::new(Counting(Arc::clone(&counter), DirectWrites::default())) as _;
     let options = Options { device: Some(Arc::new(device)), ..Options::default() };
     let (mut store, _) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
-    for (index, size) in (1..).zip([1, 2, 5, 40, 64]) {
-        blocks.store(0, Ordering::Relaxed);
-        store.append(noise(index, size));
-        let ticket = store.sync();
-        while store.durable().unwrap() < ticket {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        assert_eq!(blocks.load(Ordering::Relaxed), 2 * size + 1);
+    blocks.store(0, Ordering::Relaxed);
+    store.set_unhurried(is_unhurried);
+    store.append(noise(1, size));
+    let ticket = store.sync();
+    while store.durable().unwrap() < ticket {
+        std::thread::sleep(Duration::from_millis(1));
     }
+    blocks.load(Ordering::Relaxed)
+}
+
+#[test]
+fn a_small_batch_is_written_twice_with_one_block_more() {
+    assert_eq!([1, 2, 5, 40, 64].map(|size| blocks_written(size, false)), [3, 5, 11, 81, 129]);
+}
+
+#[test]
+fn a_larger_batch_that_no_commit_waits_for_is_written_once_and_followed_by_an_empty_one() {
+    assert_eq!([1, 8, 9, 48].map(|size| blocks_written(size, true)), [3, 17, 12, 51]);
+}
+
+#[test]
+fn damage_to_a_batch_that_no_commit_waited_for_is_noticed() {
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    running.store.set_unhurried(true);
+    save(&mut running, &noise(1, 20));
+    drop(running);
+    (0..20).for_each(|at| put(&(machine.folder().join("segment-0"), at * BLOCK), &[0; BLOCK]));
+    assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
 }
 
 /// Each life ends in a write of which only some sectors land, and two blocks of the batch before that may be damaged too.
