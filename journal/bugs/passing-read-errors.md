@@ -32,5 +32,5 @@ Area: Disks and files
 - **Showed.** An independent check, by a model, restarted two such replicas after they had got their copies. In both modes the service still held 25 s after the errors had ended.
 - **Cause.** Only a process that began empty watched the old store, since one that began with a copy could not tell whether that had had a seat.
 - **Fix.** It can tell. A voter's id carries its store's name, so the log's own membership says whether this store has a seat. Every process now watches, until it has.
-- **Test.** `read_errors::stores_that_were_set_aside_are_used_though_*`.
+- **Test.** `read_errors::stores_that_were_set_aside_are_used_though_*`. It first failed in 2 runs of 20, waiting for copies that nobody could give: the power cut had torn the sound node's last write, so a victim had led. It now waits for them only if the sound node has led.
 - **Not taken.** A note in the new store's folder, removed durably before the replica acknowledges a membership that names it.

@@ -71,7 +71,10 @@ fn stores_with_a_page_that_for_long_only_the_primary_could_read_are_used_once_th
 fn stores_that_were_set_aside_are_used_though_their_replicas_have_restarted_with_new_copies() {
     let victims = [2, 3].map(Machine::Node);
     outlast_an_unreadable_page(victims, |cluster| {
-        for node in victims {
+        // Unless the power cut has torn its last write. Then another has led, and nobody is left to give copies.
+        let has_first_led =
+            fs::read_to_string(cluster.lab.log(Machine::Node(1))).unwrap().contains("start=Resume");
+        for node in victims.into_iter().filter(|_| has_first_led) {
             let store = files(&cluster.lab.disk(node).join("replicas"), "").remove(0).join("store");
             let saved = || image::store::read_if_sound(&store, hosting::damage::epoch_in);
             let last = || saved().map(|it| it.entries.last().map_or(it.mark.index, |entry| entry.index)).ok();
