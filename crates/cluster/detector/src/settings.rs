@@ -75,6 +75,8 @@ pub mod moves {
     pub const TRIAL: usize = 3;
     pub const BETWEEN_TRIALS: Duration = ms(600);
     pub const TRIAL_HOLDS_FOR: Duration = ms(1000);
+    /// How many a mean needs, and how many are kept.
+    pub const TRIALS_IN_A_MEAN: Range<usize> = 2..5;
     pub const MOST_PAUSE_BETWEEN_CALLS: Duration = ms(2400);
     /// A machine's usual idle time is a moving average over this long, which outlasts a burst.
     pub const USUAL_OVER: Duration = ms(2000);
@@ -99,19 +101,20 @@ pub mod moves {
     /// Once clients have waited for so long, the usual idle time shows the cause, and less will do.
     pub const CHRONIC: Duration = ms(3000);
     pub const HEADROOM_IF_CHRONIC: f32 = 1.2;
-    /// It also counts as fuller for a service that is denied this share of what it wants, for so long. With that much of
-    /// a core, its threads may only be waiting for each other.
-    pub const SHUT_OUT: (f32, Duration, f32) = (0.8, process::STARVED, 0.4);
+    /// It also counts as fuller for a service that is denied this share of what it wants, for so long. With any less, its
+    /// threads may only be waiting for each other.
+    pub const SHUT_OUT: (f32, Duration) = (0.98, process::STARVED);
     /// A machine with nothing to spare does if a thread gets so many times as much there as on a slower one. If neither
     /// is slower, it takes that many times, and a service that is denied this share of what it wants.
     pub const MORE_IF_FASTER: f32 = 1.5;
     pub const MORE_IF_EMPTIER: f32 = 3.0;
     pub const CROWDED_OUT: f32 = 0.67;
     pub const CROWDING_COUNTS_FOR: Duration = ms(400);
-    /// Among unsteady machines it takes that many times, until clients have waited for longer than a stop's backlog lasts.
-    pub const MORE_IF_UNSTEADY: f32 = 10.0;
+    /// Only this many times in one trial needs no other evidence.
+    pub const BEYOND_CHANCE: f32 = 10.0;
+    /// A stop's backlog lasts for this long.
     pub const AFTER_A_STOP: Duration = ms(800);
-    /// After that, fewer times will do, if none of the other machine's own clients have lately waited long.
+    /// In the mean of several trials fewer times will do, if none of the other machine's own clients have lately waited long.
     pub const MORE_IF_ALONE: f32 = 2.0;
     /// A trial is too short to compare smaller shares.
     pub const LEAST_SHARE: f32 = 0.08;

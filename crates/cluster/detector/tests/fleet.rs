@@ -18,10 +18,14 @@ struct Machine {
     withheld: f32,
     /// The cores that other programs keep busy.
     taken: f32,
+    /// The most that its services and its trials may use, though the rest is idle.
+    quota: f32,
     /// Their threads that share the rest with the services, and would use all of it.
     crowd: usize,
     /// The share that its host withholds in random spells, and their mean length in steps.
     spells: Option<(f32, f32)>,
+    /// A trial's thread meets one core's queue, and gets up to so many times more or less than its share.
+    trials_scatter: f32,
     /// In the reading that is under way.
     read_steps: f32,
     read_withheld: f32,
@@ -45,6 +49,8 @@ struct Service {
     backlog: f32,
     /// Of the program's own making.
     sleeps: Duration,
+    /// The share of the time that its threads wait for each other's core, while it has a backlog.
+    jostles: f32,
     word: Option<(Moment, Waiting)>,
     handover: Option<(u32, usize)>,
     hands_over: bool,
@@ -82,9 +88,10 @@ impl Machine {
 
 impl Service {
     fn new(members: [usize; 3], demand: f32) -> Self {
-        let (used, backlog, sleeps, word, handover) = Default::default();
+        let (used, backlog, sleeps, jostles, word, handover) = Default::default();
         let primary = members[0];
-        Self { members, primary, demand, most: 1.0, used, backlog, sleeps, word, handover, hands_over: true }
+        let (most, hands_over) = (1.0, true);
+        Self { members, primary, demand, most, used, backlog, sleeps, jostles, word, handover, hands_over }
     }
 
     fn wait(&self) -> f32 {
@@ -103,8 +110,10 @@ impl Fleet {
                 cores,
                 withheld,
                 taken,
+                quota: cores,
                 crowd,
                 spells,
+                trials_scatter: 1.0,
                 read_steps,
                 read_withheld,
                 read_share,
@@ -169,7 +178,7 @@ impl Fleet {
         let wanted =
             |it: &Service| (it.backlog / STEP / speed).min(it.most) * f32::from(it.handover.is_none());
         led.sort_by(|one, other| wanted(one.1).total_cmp(&wanted(other.1)));
-        let mut left = machine.cores - machine.taken;
+        let mut left = machine.quota - machine.taken;
         let mut threads = led.iter().map(|(_, it)| it.most).sum::<f32>() + others as f32;
         for (id, service) in led {
             let (wanted, fair) = (wanted(service), left * service.most / threads);
@@ -183,7 +192,7 @@ impl Fleet {
                     wait: Duration::from_secs_f32(service.wait()),
                     used: service.used.min(1.0),
                     used_by_all: Some(service.used),
-                    starved: if wanted > 0.0 { 1.0 - got / wanted } else { 0.0 },
+                    starved: if wanted > 0.0 { service.jostles.max(1.0 - got / wanted) } else { 0.0 },
                     heirs: service.members.into_iter().filter(|it| *it != index).map(node).collect(),
                     ..Waiting::default()
                 };
@@ -197,9 +206,12 @@ impl Fleet {
         let of_each_other = (left / others.max(1) as f32).min(1.0);
         left -= of_each_other * others as f32;
         machine.trial_steps += u32::from(is_tried);
-        machine.read_share += of_each_other * speed * f32::from(is_tried);
+        let luck = 2.0 * noise((index as u64 + 2000) << 32 | u64::from(self.steps / 50)) - 1.0;
+        let tried_share = (of_each_other * machine.trials_scatter.powf(luck)).min(1.0);
+        machine.read_share += tried_share * speed * f32::from(is_tried);
         machine.read_steps += 1.0;
         machine.read_withheld += machine.withheld;
+        left += machine.cores - machine.quota;
         machine.idle += left;
         machine.usually_idle += (left - machine.usually_idle) * PULSE.div_duration_f32(USUAL_OVER);
     }
@@ -382,6 +394,44 @@ fn a_primary_that_stays_behind_in_a_crowd_goes_to_a_full_machine_only_if_that_on
         fleet.run(30);
         assert_eq!(fleet.moves.len(), moves, "{others_demand}: {:?}", fleet.moves);
     }
+}
+
+#[test]
+fn like_machines_whose_trials_scatter_keep_their_primaries() {
+    for (crowd, demand) in [(2, 0.36), (4, 0.22), (8, 0.12)] {
+        let services = [[0, 1, 2], [1, 2, 0], [2, 0, 1]].map(|members| Service::new(members, demand));
+        let mut fleet = Fleet::of(3, 1.0, services);
+        fleet.machines.iter_mut().for_each(|it| (it.crowd, it.trials_scatter) = (crowd, 2.5));
+        fleet.run(300);
+        assert!(fleet.moves.is_empty() && fleet.longest_wait > 1.0, "{crowd}: {:?}", fleet.moves);
+    }
+}
+
+#[test]
+fn a_primary_that_gets_little_beside_idle_cores_leaves_only_if_trials_get_as_little() {
+    let service = Service { jostles: 0.9, most: 0.3, ..Service::new([0, 1, 2], 0.4) };
+    let mut fleet = Fleet::of(3, 4.0, [service]);
+    fleet.machines.iter_mut().for_each(|it| it.trials_scatter = 2.5);
+    fleet.run(300);
+    assert!(fleet.longest_wait > 1.0 && fleet.moves.is_empty(), "{:?}", fleet.moves);
+
+    for quota in [0.05, 0.15, 0.3] {
+        let mut fleet = Fleet::of(3, 4.0, [Service::new([0, 1, 2], 0.5)]);
+        (fleet.has_bursts, fleet.machines[0].quota) = (false, quota);
+        fleet.run(10);
+        assert!(fleet.moves.len() == 1 && fleet.longest_wait < 1.0, "{quota}: {}", fleet.longest_wait);
+    }
+}
+
+/// It would get a little more there, and no clients are left to show that this is too little.
+#[test]
+fn a_primary_that_has_fled_into_a_crowd_does_not_go_back_to_the_slow_machine() {
+    let mut fleet = Fleet::of(3, 1.0, [Service::new([0, 1, 2], 0.45)]);
+    (fleet.has_bursts, fleet.machines[0].withheld) = (false, 0.65);
+    fleet.run(3);
+    fleet.machines[1..].iter_mut().for_each(|it| it.crowd = 5);
+    fleet.run(60);
+    assert_eq!(fleet.moves.len(), 1, "{:?}", fleet.moves);
 }
 
 #[test]

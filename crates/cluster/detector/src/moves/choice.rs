@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::room::Room;
 use crate::settings::moves::{
-    AFTER_A_STOP, CHRONIC, CROWDED_OUT, FULLER_BY, HEADROOM, HEADROOM_IF_CHRONIC, LEAST_ROOM, LEAST_SHARE,
-    LINGER, LOST, MORE_IF_ALONE, MORE_IF_EMPTIER, MORE_IF_FASTER, MORE_IF_UNSTEADY, NOTICEABLE, SLOWER_BY,
+    AFTER_A_STOP, BEYOND_CHANCE, CHRONIC, CROWDED_OUT, FULLER_BY, HEADROOM, HEADROOM_IF_CHRONIC, LEAST_ROOM,
+    LEAST_SHARE, LINGER, LOST, MORE_IF_ALONE, MORE_IF_EMPTIER, MORE_IF_FASTER, NOTICEABLE, SLOWER_BY,
     SLOWER_IF_HARMED, SPARE_IF_FASTER, URGENT,
 };
 
@@ -54,9 +54,11 @@ impl Waiting {
 pub(super) struct Case<'a> {
     pub waiting: &'a Waiting,
     pub here: Room,
+    /// What a thread gets here, once there have been several trials.
+    pub usual_share: Option<f32>,
     /// Whether it has led for so long that its backlog is not that of its own arrival.
     pub has_settled: bool,
-    /// Whether it has long been denied most of what it wants. Idle cores here are then not for it, as under a quota.
+    /// Whether it has long had next to no core. Idle cores here are then not for it, whatever a trial gets.
     pub is_shut_out: bool,
     /// Whether it has just [shown](Self::shows_crowding) that it is crowded out. One that hardly runs has little to go by in most windows.
     pub has_shown_crowding: bool,
@@ -148,7 +150,7 @@ impl Case<'_> {
         }
         let is_fuller = here.spare * FULLER_BY <= there.spare || self.is_shut_out;
         // Among like machines, one is always the fuller for the length of a burst, or for that of a stop's backlog.
-        let is_no_burst = there.usually_spare >= here.usually_spare + used || *wait >= URGENT;
+        let is_no_burst = there.usually_spare >= here.usually_spare + LEAST_ROOM.max(used) || *wait >= URGENT;
         let needs = LEAST_ROOM.max(used * HEADROOM);
         let would_help = is_fuller && there.spare >= needs && self.is_as_steady(there) && !is_bulky;
         (would_help && is_no_burst && self.has_settled).then_some(needs)
@@ -164,11 +166,19 @@ impl Case<'_> {
         }
         // Its own threads may be the crowd.
         let used = used.max(used_by_all);
-        let needs = match self.behind_for >= AFTER_A_STOP {
-            true if there.keeps_up => (here * MORE_IF_ALONE).max(used * HEADROOM_IF_CHRONIC),
-            false if !self.is_as_steady(there) => here.max(used) * MORE_IF_UNSTEADY,
-            _ => here.max(used) * MORE_IF_EMPTIER,
+        // Beside idle cores its threads may only be waiting for each other, as they would anywhere.
+        let is_full = self.here.spare < LEAST_ROOM.max(used);
+        let may_be_stop = self.behind_for < AFTER_A_STOP && !self.is_as_steady(there);
+        let likely = match self.usual_share.filter(|_| !may_be_stop) {
+            Some(usual) if there.keeps_up && there.arrivals == 0 => {
+                let times = if is_full { MORE_IF_ALONE } else { MORE_IF_EMPTIER };
+                (usual * times).max(used * HEADROOM_IF_CHRONIC)
+            }
+            Some(usual) => usual.max(used) * MORE_IF_EMPTIER,
+            None if is_full && there.keeps_up && !may_be_stop => here.max(used) * MORE_IF_EMPTIER,
+            None => f32::INFINITY,
         };
+        let needs = likely.min(here.max(used) * BEYOND_CHANCE);
         (self.is_crowded_out() && *wait >= URGENT).then_some(needs.max(LEAST_SHARE))
     }
 

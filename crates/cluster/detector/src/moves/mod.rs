@@ -188,7 +188,7 @@ impl Moves {
             let wait = |word: Option<&(Moment, Waiting)>| word.map_or(Duration::ZERO, |(_, it)| it.wait);
             let before = wait(led.waiting.as_ref().filter(|(_, it)| !it.is_silent));
             led.is_falling_behind = wait(word.as_ref()) >= before.max(LONG);
-            let starved = word.as_ref().filter(|(_, it)| it.starved >= SHUT_OUT.0 && it.used < SHUT_OUT.2);
+            let starved = word.as_ref().filter(|(_, it)| it.starved >= SHUT_OUT.0);
             led.starved_since = starved.map(|(at, _)| led.starved_since.unwrap_or(*at));
             let behind = word.as_ref().filter(|(_, it)| it.wait >= LONG);
             led.behind_since = behind.map(|(at, _)| led.behind_since.unwrap_or(*at));
@@ -247,9 +247,10 @@ impl Moves {
         // Each that the trial may have missed is a further thread among the cores' runnable ones.
         let unseen = self.arrivals.iter().filter(|it| self.now < it.at + TRIAL_HOLDS_FOR + GIVEN_UP_AFTER);
         let further = unseen.count() as f32 / self.gauge.cores();
-        let share = self.trial.share(self.now).map(|share| share / (1.0 + share * further));
+        let share = self.trial.at_worst(self.now).map(|share| share / (1.0 + share * further));
         let (spare, usually_spare) = (room.spare - taken, room.usually_spare - taken);
-        let keeps_up = self.keeps_up() && arrivals == 0;
+        // One that its primaries have fled from has no clients left to show that.
+        let keeps_up = self.keeps_up() && !self.is_slow();
         Some(Room { spare, usually_spare, share, arrivals, keeps_up, ..room })
     }
 
@@ -361,8 +362,10 @@ impl Moves {
         self.call_for_trials();
     }
 
-    fn here(&self) -> Option<Room> {
-        Some(Room { share: self.trial.share(self.now), ..self.gauge.at_best()? })
+    /// With the mean share of several trials.
+    fn here(&self) -> Option<(Room, Option<f32>)> {
+        let room = Room { share: self.trial.latest(self.now), ..self.gauge.at_best()? };
+        Some((room, self.trial.mean(self.now)))
     }
 
     fn call_for_trials(&mut self) {
@@ -391,7 +394,7 @@ impl Moves {
         let departures = self.led.iter().filter(|(_, led)| is_ready(led)).filter_map(|(service, led)| {
             let (told, waiting) = led.waiting.as_ref()?;
             let has_turn = under_way == 0 && *told >= self.last_departure + FRESH_FOR;
-            let is_urgent = waiting.wait >= URGENT || here.surely_withheld() >= HOPELESS;
+            let is_urgent = waiting.wait >= URGENT || here.0.surely_withheld() >= HOPELESS;
             (has_turn || is_urgent && under_way < MOST_AT_ONCE).then_some(())?;
             let rooms = led.heirs.keys().filter_map(|node| Some((*node, self.rooms.get(node)?.1)));
             let (heir, needs) = led.case(now, here)?.best_of(rooms.clone())?;
@@ -410,13 +413,14 @@ impl Moves {
 }
 
 impl Led {
-    fn case(&self, now: Moment, here: Room) -> Option<Case<'_>> {
+    fn case(&self, now: Moment, (here, usual_share): (Room, Option<f32>)) -> Option<Case<'_>> {
         let (told, waiting) = self.waiting.as_ref()?;
         let is_shut_out = self.starved_since.is_some_and(|since| *told >= since + SHUT_OUT.1);
         let behind_for = self.behind_since.map_or(Duration::ZERO, |since| *told - since);
         Some(Case {
             waiting,
             here,
+            usual_share,
             has_settled: now >= self.since + SETTLING,
             is_shut_out,
             has_shown_crowding: now < self.crowded_until,

@@ -3,21 +3,28 @@
 //! Idle time can't tell two runnable threads a core from twenty, nor either from work that gives way to all else. But a
 //! trial takes its share from the services. So it is short, and is made only for a primary that is denied cores and has
 //! found no idle ones.
+//!
+//! One trial is a sample of one core's queue, and those of like machines often differ threefold. So smaller differences
+//! are judged by the mean of several.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::Moment;
 
 use crate::settings::moves::{
     BETWEEN_TRIALS, CHRONIC, LINGER, MOST_PAUSE_BETWEEN_CALLS, READING, TRIAL, TRIAL_HOLDS_FOR,
+    TRIALS_IN_A_MEAN,
 };
 
 #[derive(Default)]
 pub(super) struct Trial {
     /// The shares so far, while one is under way.
     shares: Option<Vec<f32>>,
-    /// When the last one ended, and what it found.
-    last: Option<(Moment, f32)>,
+    /// When the last one ended.
+    ended: Option<Moment>,
+    /// What the last few have found, the latest first.
+    found: VecDeque<f32>,
 }
 
 impl Trial {
@@ -26,7 +33,7 @@ impl Trial {
     }
 
     pub fn begin_if_due(&mut self, now: Moment) {
-        if self.last.is_none_or(|(ended, _)| now >= ended + BETWEEN_TRIALS) {
+        if self.ended.is_none_or(|ended| now >= ended + BETWEEN_TRIALS) {
             self.shares.get_or_insert_default();
         }
     }
@@ -34,12 +41,26 @@ impl Trial {
     pub fn note(&mut self, now: Moment, share: f32) {
         self.shares.iter_mut().for_each(|shares| shares.push(share));
         if let Some(shares) = self.shares.take_if(|shares| shares.len() == TRIAL) {
-            self.last = Some((now, shares.iter().sum::<f32>() / TRIAL as f32));
+            self.ended = Some(now);
+            self.found.push_front(shares.iter().sum::<f32>() / TRIAL as f32);
+            self.found.truncate(TRIALS_IN_A_MEAN.end);
         }
     }
 
-    pub fn share(&self, now: Moment) -> Option<f32> {
-        self.last.filter(|(ended, _)| now < *ended + TRIAL_HOLDS_FOR).map(|(_, share)| share)
+    /// What one has just found.
+    pub fn latest(&self, now: Moment) -> Option<f32> {
+        self.ended.filter(|ended| now < *ended + TRIAL_HOLDS_FOR).and(self.found.front().copied())
+    }
+
+    /// Of that one and those before it, once there are several.
+    pub fn mean(&self, now: Moment) -> Option<f32> {
+        self.latest(now).filter(|_| self.found.len() >= TRIALS_IN_A_MEAN.start)?;
+        Some(self.found.iter().sum::<f32>() / self.found.len() as f32)
+    }
+
+    /// For a place to go to.
+    pub fn at_worst(&self, now: Moment) -> Option<f32> {
+        self.latest(now).into_iter().chain(self.mean(now)).reduce(f32::min)
     }
 }
 
