@@ -1,8 +1,9 @@
 //! How TCP connections begin: `listen`, a SYN and `accept`, or `connect`.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use state::{Journey, Moment};
 
@@ -18,6 +19,9 @@ const LONGEST_BACKLOG: u32 = 65535;
 const MAX_HALF_OPEN: usize = 1024;
 /// How many connections may finish their handshakes beyond a full backlog.
 const MAX_OVERDRAFT: usize = 8192;
+/// A backlog is *stale* if its first connection has waited this long, and clients have reset so many of the first so many.
+const STALE_AFTER: Duration = Duration::from_millis(250);
+const GIVEN_UP: (usize, usize) = (32, 64);
 /// How many free ports `connect` passes over for having been used lately.
 const FRESH_PORT_TRIES: u32 = 64;
 const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
@@ -26,13 +30,18 @@ const INTERNAL_SEGMENT: u16 = u16::MAX - HEADERS;
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
     half_open: BTreeSet<SocketId>,
-    ready: BTreeSet<SocketId>,
+    /// Each with the time since when.
+    ready: BTreeMap<SocketId, Moment>,
 }
 
 impl Backlog {
-    pub fn insert(&mut self, id: SocketId, half_open: bool) {
-        self.remove(id);
-        if half_open { &mut self.half_open } else { &mut self.ready }.insert(id);
+    pub fn insert_half_open(&mut self, id: SocketId) {
+        self.half_open.insert(id);
+    }
+
+    pub fn insert_ready(&mut self, id: SocketId, since: Moment) {
+        self.half_open.remove(&id);
+        self.ready.entry(id).or_insert(since);
     }
 
     pub fn remove(&mut self, id: SocketId) {
@@ -51,6 +60,14 @@ impl Backlog {
 
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
+    }
+
+    /// Whether its clients give up before their turn. One that joined it would too, and would then come back. So a
+    /// program that accepts more slowly than they do that would serve only those that have left, for good. They can't be
+    /// dropped or passed over, since they may have sent requests. Instead it counts as full until they are gone.
+    fn is_stale(&self, now: Moment, is_reset: impl Fn(SocketId) -> bool) -> bool {
+        self.ready.first_key_value().is_some_and(|(_, since)| now >= *since + STALE_AFTER)
+            && self.ready.keys().take(GIVEN_UP.1).filter(|id| is_reset(**id)).count() >= GIVEN_UP.0
     }
 }
 
@@ -81,7 +98,8 @@ impl Stack {
         let (ready, half_open) = (waiting.ready.len(), waiting.half_open.len());
         // The service's own connections are not kept out by a flood, and need no cookies.
         let is_full = half_open >= MAX_HALF_OPEN && !route.is_internal();
-        if ready > backlog {
+        let is_reset = |id| !self.saved.connections.contains_key(&id);
+        if ready > backlog || !route.is_internal() && waiting.is_stale(now, is_reset) {
             // The client will send its SYN again.
         } else if !route.is_internal() && self.saved.cookies.are_given(now, is_full, self.last_mark) {
             let (cookie, agreed) = self.saved.cookies.make(now, &self.saved.config.secret, route, syn);
@@ -158,7 +176,7 @@ impl Stack {
             options: parent.options.clone(),
             ..Socket::new(Protocol::Tcp, parent.family)
         });
-        self.backlogs.entry(listener).or_default().insert(id, true);
+        self.backlogs.entry(listener).or_default().insert_half_open(id);
         id
     }
 
@@ -192,7 +210,7 @@ impl Stack {
             _ => {}
         }
         let child = self.backlogs.get_mut(&id).and_then(|backlog| backlog.ready.pop_first());
-        let child = child.ok_or(Error::WouldBlock)?;
+        let (child, _) = child.ok_or(Error::WouldBlock)?;
         self.inherit_marking(id, child);
         let socket = &mut self.saved.sockets[child];
         socket.owner = Owner::Program;
@@ -206,7 +224,7 @@ impl Stack {
     pub(crate) fn stop_listening(&mut self, now: Moment, id: SocketId) {
         self.saved.sockets[id].role = Role::Unused;
         let backlog = self.backlogs.remove(&id).unwrap_or_default();
-        for child in backlog.half_open.into_iter().chain(backlog.ready) {
+        for child in backlog.half_open.into_iter().chain(backlog.ready.into_keys()) {
             self.drive(child, now, |stream, _| stream.abort(Error::ConnectionAborted));
             if self.saved.sockets.contains_key(&child) {
                 self.remove_socket(child);

@@ -247,7 +247,8 @@ impl Stack {
             Owner::Listener(listener) => {
                 let half_open =
                     self.state(id) == State::SynReceived || socket.options.defer_accept_seconds > 0;
-                self.backlogs.entry(listener).or_default().insert(id, half_open);
+                let backlog = self.backlogs.entry(listener).or_default();
+                if half_open { backlog.insert_half_open(id) } else { backlog.insert_ready(id, Moment(0)) }
             }
             Owner::Nobody => self.orphans += 1,
         }
@@ -389,7 +390,7 @@ impl Stack {
                 if deferral > 0 {
                     self.saved.sockets[id].options.defer_accept_seconds = 0;
                 }
-                self.backlogs.entry(listener).or_default().insert(id, false);
+                self.backlogs.entry(listener).or_default().insert_ready(id, now);
                 self.notify(listener, Ready::READ);
             }
             Owner::Program | Owner::Nobody if !news.is_empty() => self.notify(id, news),

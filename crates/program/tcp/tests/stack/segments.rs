@@ -398,6 +398,49 @@ fn a_full_backlog_drops_syns_and_a_closed_port_refuses_them() {
     script.expect(&["R. 0 ack 1"]);
 }
 
+/// A hundred clients have each sent a request that the program has yet to accept. Some of them have given up.
+fn with_unaccepted_requests(has_given_up: fn(u16) -> bool) -> Script {
+    let mut script = Script::listening();
+    script.stack.listen(script.listener, 4096).unwrap();
+    for port in 1..=100 {
+        assert!(answers_syn(&mut script, port));
+        script.inject(". 1:4 ack 1");
+        if has_given_up(port) {
+            script.inject("R 4");
+        }
+    }
+    script
+}
+
+fn answers_syn(script: &mut Script, port: u16) -> bool {
+    (script.peer_port, script.own_isn) = (port, 0);
+    script.inject("S 0");
+    let sent = script.cut();
+    script.release();
+    sent.iter().any(|it| it == "S. 0 ack 1")
+}
+
+#[test]
+fn a_backlog_whose_clients_have_given_up_takes_no_more_until_their_requests_are_read() {
+    let mut script = with_unaccepted_requests(|_| true);
+    assert!(answers_syn(&mut script, 101), "they may only have written and left");
+    script.inject("R 1");
+    script.wait_ms(1000);
+    assert!(!answers_syn(&mut script, 102));
+    for port in 1..=100 {
+        let (id, peer) = script.stack.accept(script.listener).unwrap();
+        assert_eq!((peer.port(), script.read(id)), (port, Ok(vec![1, 2, 3])));
+    }
+    assert!(answers_syn(&mut script, 102));
+}
+
+#[test]
+fn a_backlog_in_which_most_clients_still_wait_takes_more() {
+    let mut script = with_unaccepted_requests(|port| port % 3 == 1);
+    script.wait_ms(1000);
+    assert!(answers_syn(&mut script, 101));
+}
+
 #[test]
 fn a_syn_flood_is_bounded_and_passes() {
     let mut script = Script::listening();
