@@ -40,6 +40,7 @@ pub fn all() -> Vec<Trial> {
         a_new_primary_sees_that_a_close_waits_for_a_child,
         a_new_primary_sees_a_close_that_the_server_began_beside_a_working_child,
         a_program_is_not_behind_for_good,
+        spare_host_processes_are_kept_while_a_crowd_waits_to_be_accepted,
         a_pinned_thread_keeps_its_cpu_or_gets_all_that_are_left
     ]);
     trials
@@ -70,6 +71,11 @@ fn children_that_were_busy_before_a_restore_get_a_host_process_each() {
     assert!(made >= 90, "{made} host processes for the first 100 of 200");
 }
 
+/// Of a sandbox that this thread runs.
+fn host_processes() -> usize {
+    std::fs::read_to_string("/proc/thread-self/children").unwrap().split_whitespace().count()
+}
+
 /// After a restore none has a process.
 fn host_processes_for_half_a_restored_crowd(command: &[&str]) -> usize {
     let (program, blobs) = (compile(&folder("sandbox/one_turn.c")), tempfile::tempdir().unwrap());
@@ -86,8 +92,6 @@ fn host_processes_for_half_a_restored_crowd(command: &[&str]) -> usize {
     await_line(&mut sandbox);
     sandbox.cut(1).unwrap();
     sandbox.image_mut().settle(1);
-    let host_processes =
-        || std::fs::read_to_string("/proc/thread-self/children").unwrap().split_whitespace().count();
     let mut sandbox = sandbox.replace_image(Ok).unwrap();
     let before = host_processes();
     sandbox.signal(abi::Signal::SIGUSR1);
@@ -275,6 +279,35 @@ while True: os.getppid()";
         assert_eq!(guard.check(), Ok(()), "{}", String::from_utf8_lossy(&said));
         said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
+    }
+}
+
+fn spare_host_processes_are_kept_while_a_crowd_waits_to_be_accepted() {
+    let mut steps = Steps::start(
+        "def start():
+    ready, tell = os.pipe()
+    if not (child := os.fork()):
+        os.write(tell, b'.')
+        signal.pause()
+    os.read(ready, 1)
+    return child
+children = [start() for _ in range(30)]
+clients = [connect() for _ in range(60)]
+for child in children: os.kill(child, signal.SIGKILL), os.wait()
+for _ in range(40): time.sleep(0.1)
+wait()
+served = [listener.accept() for _ in clients]
+print('next', flush=True)
+signal.pause()",
+    );
+    steps.reach(true);
+    assert!(host_processes() > 30, "only {} are left", host_processes());
+    steps.go_on();
+    steps.reach(false);
+    let mut guard = HangGuard::new();
+    while host_processes() > 20 {
+        assert_eq!(guard.check(), Ok(()), "{} are left", host_processes());
+        run_for(&mut steps.sandbox, Duration::from_millis(10)).unwrap();
     }
 }
 
