@@ -39,6 +39,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A restart waited seconds for a core](restart-waits-for-a-core.md)
 - [`restore --accept-loss` reset no client that only waited](restore-leaves-clients-waiting.md)
 - [A restore that could not end held a serving service](restore-without-a-fence.md)
+- [A forking server served only the clients that had left](serving-only-those-who-left.md)
 - [A slow disk beside a lost copy stalled Redis for 14 s](slow-disk-window.md)
 - [Copies for slow gateways bred further copies](storm-of-copies.md)
 - [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](stragglers.md)

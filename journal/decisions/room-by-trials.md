@@ -1,6 +1,8 @@
 # Where a primary would get more, and when a difference is chance
 Area: Operating and security
 
+[A later check](../runs/second-check-of-moves.md) found that single trials scatter too much, and explains the waits of 33 to 50 s below.
+
 - **Problem.** [Moves by waits](moving-by-waits.md) judged a backup's machine by its idle time, so [a starved primary stayed](../bugs/starved-primary-stays.md) beside machines that were only busy.
   And they took three readings for proof, so a host that withholds time in bursts moved sound primaries: about 100 handovers in 300 s among 40 services on eight separate machines.
 - **Choice.** A short trial on both machines shows what a thread gets. A difference must exceed what the readings' own scatter explains. Each machine tells of its own pauses.

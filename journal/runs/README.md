@@ -59,3 +59,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [The cluster tests on two cores](two-cores.md)
 - [Fixes that were begun, and leads](unfinished-fixes.md)
 - [What the redesigns had left unused](unused-code.md)
+
+## Other
+
+- [A second check of moves, and what a slow machine's neighbours can carry](second-check-of-moves.md)
