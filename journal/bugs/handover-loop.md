@@ -9,4 +9,5 @@ Area: The kernel and memory
 - **Test.** `a_handover_is_not_ordered_again_when_the_primary_has_fled_*`, in `control`.
 - **Cost.** None known. A drain that has no other heir names the same one again.
 - **Not enough.** In the next run, ten `apply` commands at once kept the controller from placing one such service for two minutes, and it reached term 140. The loop's wish was then taken back.
-  So replicas should also shun an heir that they have deposed, with no word from control. That is not built. A primary that has fled by itself already refuses the role for 10 s.
+- **The second fix.** A primary that had fled by itself already refused the role for 10 s, unless the placement had changed. That rule now covers every way of losing the role, so the loop takes 11 s and not 1.2, with no word from control.
+  The test is `an_heir_that_has_been_deposed_*`, in `replica`. It costs 10 s in a drain whose heir is deposed while no controller notices.

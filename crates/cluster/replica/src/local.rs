@@ -77,8 +77,8 @@ pub(crate) struct Local {
     pub is_leaving: bool,
     pub end_of_own_term: Option<Position>,
     pub hampered: bool,
-    /// The placement's generation when it was last told to hand over for its machine's slowness, and when that was.
-    pub fled: Option<(u64, Moment)>,
+    /// The placement's generation when it last ceased to be the primary, and when that was.
+    pub demoted: Option<(u64, Moment)>,
     pub disk_hangs_since: Option<Moment>,
     pub backlogged: bool,
     pub lacks_files: bool,
@@ -162,7 +162,7 @@ impl Local {
             is_leaving: false,
             end_of_own_term: hard_state.end_of_own_term,
             hampered: false,
-            fled: None,
+            demoted: None,
             disk_hangs_since: None,
             backlogged: false,
             lacks_files: false,
@@ -227,12 +227,12 @@ impl Local {
         self.placement()?.preferred_primary
     }
 
-    /// Whether a placement from before its flight would have the role handed back. Control soon takes such a wish
-    /// back, unless it has no etcd.
+    /// Whether a placement under which it has just lost the role would have that handed back. Whatever made it flee or
+    /// had it deposed would do so again. Control soon takes such a wish back, unless it is busy or has no etcd.
     pub fn is_recalled(&self, now: Moment) -> bool {
         const SHUNNED_FOR: Duration = Duration::from_secs(10);
         let is_unchanged = |generation| self.placement().is_some_and(|it| it.generation == generation);
-        self.fled.is_some_and(|(generation, at)| is_unchanged(generation) && now < at + SHUNNED_FOR)
+        self.demoted.is_some_and(|(generation, at)| is_unchanged(generation) && now < at + SHUNNED_FOR)
             && self.preferred_primary() == Some(self.config.node)
     }
 

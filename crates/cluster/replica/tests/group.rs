@@ -730,6 +730,23 @@ fn a_primary_with_a_slow_disk_is_relieved_beside_another_slow_disk() {
 }
 
 #[test]
+fn an_heir_that_has_been_deposed_gets_the_role_back_only_after_a_rest() {
+    let mut group = Group::new(Durability::Disk);
+    let (members, preferred_primary) = ((0..3).map(node).collect(), Some(node(1)));
+    let desired = Desired { generation: 2, members, preferred_primary };
+    group.replicas.iter_mut().for_each(|it| it.handle(group.now, Input::Desired(desired.clone())));
+    let leads_after = |group: &mut Group, seconds| {
+        group.wait(Duration::from_secs(seconds));
+        group.replicas[1].status().role == Role::Primary
+    };
+    assert!(leads_after(&mut group, 3));
+    [0, 2].into_iter().for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(1))));
+    group.wait(Duration::from_millis(300));
+    [0, 2].into_iter().for_each(|backup| group.replicas[backup].handle(group.now, Input::Alive(node(1))));
+    assert_eq!([0, 8, 8].map(|seconds| leads_after(&mut group, seconds)), [false, false, true]);
+}
+
+#[test]
 fn a_backup_that_has_resigned_is_not_handed_the_role() {
     let mut group = Group::new(Durability::Memory);
     group.wait(Duration::from_secs(5));
