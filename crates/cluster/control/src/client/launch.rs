@@ -24,6 +24,8 @@ use crate::status::ServiceStatus;
 const NODES_AT_ONCE: usize = 16;
 /// For each service. Thousands take a busy etcd longer than one call may, and each try goes on from the last.
 const TIME_TO_ADMIT: Duration = Duration::from_millis(50);
+/// For each service too. One call must see that all fit, before any is placed.
+const TIME_TO_VET: Duration = Duration::from_millis(3);
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
 pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
@@ -119,7 +121,9 @@ impl Cluster {
         watch: impl AsyncFnOnce(Vec<Service>) -> Result<()>,
     ) -> Result<()> {
         let time = RETRY_FOR + TIME_TO_ADMIT * admission.services.len() as u32;
-        let admitted = persist_for(time, || self.call(Method::POST, "/v1/services", admission));
+        let limit = CALL_TIMEOUT + TIME_TO_VET * admission.services.len() as u32;
+        let call = async || self.control().await?.call(Method::POST, "/v1/services", admission).await;
+        let admitted = persist_for(time, || within(limit, call()));
         let work = async { watch(admitted.await?).await };
         self.attend(admission.command, work).await
     }

@@ -73,8 +73,8 @@ pub fn awaited(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Opti
     let routed = mirror.still_routed();
     let mut chosen = admission.services.iter().filter_map(|wanted| wanted.address);
     let picks = chosen.clone().count() < admission.services.len();
-    let is_full =
-        mirror.fleet.services.len() + routed.len() + admission.services.len() > network.hosts().count();
+    let new = admission.services.iter().filter(|it| !mirror.fleet.services.contains_key(&it.id)).count();
+    let is_full = mirror.fleet.services.len() + routed.len() + new > network.hosts().count();
     let needed = chosen.find_map(|it| routed.get_key_value(&it));
     if let Some((address, gateway)) = needed.or(routed.first_key_value().filter(|_| picks && is_full)) {
         return Some(format!(

@@ -16,11 +16,15 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
 use model::{Intent, RecordState};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use tokio::time::timeout;
 use wire::ServiceId;
 
+/// While a decision is made, the daemon renews no lease, and any other daemon's decision voids it.
+const PLACED_AT_ONCE: usize = 100;
+
+/// A call that is repeated goes on from where the last has got to.
 pub async fn admit(
     State(api): State<Api>,
     Json(admission): Json<Admission>,
@@ -38,18 +42,30 @@ async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<
     let (mut mirror, network) = (view.mirror.clone(), api.service_network);
     let is_clear = |mirror: &Mirror| addresses::awaited(mirror, admission, network).is_none();
     let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
-    let placed = view.change(None, |mirror, changes| {
-        let placed = place(admission, mirror, api, changes);
+    let all = &admission.services[..];
+    let placed = all.iter().take_while(|it| view.mirror.borrow().fleet.services.contains_key(&it.id)).count();
+    // If one is refused, none is placed.
+    if is_trial || all.len() > PLACED_AT_ONCE && placed == 0 {
+        let vetted = view.rehearse(|mirror, changes| place(admission, all, mirror, api, changes)).await?;
         if is_trial {
-            changes.discard();
+            return Ok(vetted);
         }
-        placed
-    });
-    placed.await
+    }
+    let (mut admitted, mut end) = (Vec::new(), placed);
+    loop {
+        end = all.len().min(end + PLACED_AT_ONCE);
+        let part = &all[admitted.len()..end];
+        admitted
+            .extend(view.change(None, |mirror, changes| place(admission, part, mirror, api, changes)).await?);
+        if end == all.len() {
+            return Ok(admitted);
+        }
+    }
 }
 
 fn place(
     admission: &Admission,
+    part: &[Wanted],
     mirror @ Mirror { fleet, registry, .. }: &Mirror,
     api: &Api,
     changes: &mut Changes,
@@ -60,6 +76,8 @@ fn place(
     let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
     // One that etcd has already is written too, since its key may be lost.
     let mut specs = BTreeSet::new();
+    // Each takes a look at every node.
+    let mut cpus = BTreeMap::new();
     let awaited = addresses::awaited(mirror, admission, api.service_network);
     let mut addresses = Addresses::new(mirror, admission, api);
     let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));
@@ -109,8 +127,8 @@ fn place(
                 "{name} is staged, and that backup would take its address: `understudy start` or `rm` it first"
             )));
         }
-        let cpu =
-            fleet.cpu_for(restoration.map_or(&contents.program.cpu_features, |it| &it.seen_cpu).as_deref());
+        let asked = restoration.map_or(&contents.program.cpu_features, |it| &it.seen_cpu).as_deref();
+        let cpu = cpus.entry(asked).or_insert_with(|| fleet.cpu_for(asked)).clone();
         let mut placement = planner
             .admit_of_size(*id, contents.replicas, (*reserve, takeover.map(|it| it.size)), &cpu)
             .or_else(|why| {
@@ -169,7 +187,7 @@ fn place(
         }
         Ok(service)
     };
-    admission.services.iter().map(&mut admit_one).collect()
+    part.iter().map(&mut admit_one).collect()
 }
 
 /// With `?revision=N`, only a service that no operator has changed since then. With `?pending`, only one that is.

@@ -81,11 +81,6 @@ impl Changes {
         self.step(Vec::new());
     }
 
-    /// For a decision that was only tried.
-    pub fn discard(&mut self) {
-        self.transactions.clear();
-    }
-
     pub fn note_command(&mut self, command: CommandId) {
         self.step(vec![store::put(keys::COMMAND, &command)]);
     }

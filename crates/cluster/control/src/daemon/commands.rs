@@ -11,6 +11,7 @@ use crate::fleet::CommandId;
 /// A command that is silent for this long has ended. To be mistaken about that costs it another try, and no more.
 const SILENCE: Duration = Duration::from_secs(5);
 
+#[derive(Clone)]
 pub struct Commands {
     listening_since: Instant,
     last_heard: BTreeMap<CommandId, Instant>,

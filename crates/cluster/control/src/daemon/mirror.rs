@@ -19,7 +19,7 @@ use wire::{Credentials, GatewayId, NodeId, ServiceId};
 /// that it thinks is overdue, and the living take this long to notice and write their reports again.
 pub const LINGER: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Mirror {
     pub fleet: Fleet,
     pub plan: Plan,

@@ -112,9 +112,7 @@ impl View {
     ) -> Result<T, Failure> {
         // The controller must go on counting its timers, and itself asks whether it may act.
         if guard.is_none() {
-            let mut mirror = self.mirror.clone();
-            let answered = mirror.wait_for(|mirror| mirror.unanswered.is_empty());
-            let _ = timeout_at(self.loaded + PATIENCE, answered).await;
+            self.await_roll_call().await;
         }
         self.await_reports().await;
         let _turn = self.deciding.lock().await;
@@ -122,8 +120,7 @@ impl View {
             let began = Instant::now();
             let (changes, seen, outcome) = tokio::task::block_in_place(|| {
                 let mirror = self.mirror.borrow();
-                let mut changes =
-                    Changes::new(mirror.plan, self.credentials.clone(), self.keys.sealing_key(&mirror.fleet));
+                let mut changes = self.no_changes(&mirror);
                 decide(&mirror, &mut changes).map(|outcome| (changes, mirror.plan_revision, outcome))
             })?;
             if began.elapsed() > SLOW_DECISION {
@@ -134,6 +131,27 @@ impl View {
             }
             self.catch_up().await?;
         }
+    }
+
+    /// As [`change`](Self::change), but nothing is written. It may take long: `decide` gets a copy, since the daemon
+    /// neither follows etcd nor renews its lease while the mirror is borrowed.
+    pub async fn rehearse<T>(&self, decide: impl FnOnce(&Mirror, &mut Changes) -> T) -> T {
+        self.await_roll_call().await;
+        self.await_reports().await;
+        tokio::task::block_in_place(|| {
+            let mirror = self.mirror.borrow().clone();
+            decide(&mirror, &mut self.no_changes(&mirror))
+        })
+    }
+
+    async fn await_roll_call(&self) {
+        let mut mirror = self.mirror.clone();
+        let answered = mirror.wait_for(|mirror| mirror.unanswered.is_empty());
+        let _ = timeout_at(self.loaded + PATIENCE, answered).await;
+    }
+
+    fn no_changes(&self, mirror: &Mirror) -> Changes {
+        Changes::new(mirror.plan, self.credentials.clone(), self.keys.sealing_key(&mirror.fleet))
     }
 
     async fn commit(&self, changes: Changes, mut revision: Revision, guard: Option<Compare>) -> Result<bool> {

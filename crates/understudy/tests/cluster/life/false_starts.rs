@@ -1,5 +1,7 @@
 //! A service is pending until it has its copies. The controller finishes it, starts it over, or discards it.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::process::Child;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -8,7 +10,7 @@ use axum::http::Method;
 use control::api::{Admission, Wanted};
 use control::fleet::{CommandId, Fleet, Service, SpecDigest};
 use control::health::State;
-use control::https::Connection;
+use control::https::{Connection, Failure};
 use hosting::folder::Folder;
 use lab::dev::{Layout, Machine};
 use rustix::net::{Shutdown, getpeername, shutdown};
@@ -173,12 +175,22 @@ fn admit_all<const N: usize>(
     names: [&str; N],
     is_import: bool,
 ) -> [Service; N] {
-    let wanted = |name: &str| {
-        let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
-        Wanted { id, name, spec: SpecDigest::of(spec), reserve: 0, address: None }
-    };
-    let services = names.map(wanted).into();
-    let admitted: Vec<Service> = cluster.as_operator(async |_| {
+    let services = names.map(|name| wanted(spec, name)).into();
+    ask_to_admit(cluster, spec, services, is_import).unwrap().try_into().unwrap()
+}
+
+fn wanted(spec: &ServiceSpec, name: &str) -> Wanted {
+    let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
+    Wanted { id, name, spec: SpecDigest::of(spec), reserve: 0, address: None }
+}
+
+fn ask_to_admit(
+    cluster: &TestCluster,
+    spec: &ServiceSpec,
+    services: Vec<Wanted>,
+    is_import: bool,
+) -> Result<Vec<Service>, Failure> {
+    cluster.as_operator(async |_| {
         let specs = [(SpecDigest::of(spec), spec.clone())].into();
         let admission = Admission {
             specs,
@@ -187,9 +199,29 @@ fn admit_all<const N: usize>(
             command: CommandId(rand::random()),
             ..Admission::default()
         };
-        Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await?)
-    });
-    admitted.try_into().unwrap()
+        Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await)
+    })
+}
+
+#[test]
+fn more_services_than_one_decision_takes_are_placed_all_or_not_at_all() {
+    let cluster = TestCluster::with(Layout { node_memory: Some(64 << 30), ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let (spec, app) = (ServiceSpec::default(), cluster.fleet().services.into_values().next().unwrap());
+    let mut services = Vec::from_iter((0..105).map(|number| wanted(&spec, &format!("s{number}"))));
+    // The first would get this one.
+    let chosen = Some(Ipv4Addr::from_bits(app.address.to_bits() + 1));
+    services[104].address = chosen;
+
+    let with_a_namesake = [&services[..], &[wanted(&spec, "app")]].concat();
+    let refusal = ask_to_admit(&cluster, &spec, with_a_namesake, true).unwrap_err();
+    assert!(matches!(&refusal, Failure::Refused(why) if why.contains("app already exists")), "{refusal}");
+    assert_eq!(cluster.fleet().services.len(), 1);
+
+    let admitted = ask_to_admit(&cluster, &spec, services.clone(), true).unwrap();
+    assert!(admitted.iter().map(|it| it.id).eq(services.iter().map(|it| it.id)));
+    let addresses = BTreeSet::from_iter(admitted.iter().map(|it| it.address));
+    assert_eq!((addresses.len(), Some(admitted[104].address)), (105, chosen));
 }
 
 #[test]

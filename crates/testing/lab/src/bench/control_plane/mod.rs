@@ -35,9 +35,12 @@ pub struct Arguments {
     nodes: u32,
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=60_000))]
     services: u32,
+    /// Start so many more with one `apply`, before the faults
+    #[arg(long, default_value_t = 0)]
+    apply: u32,
 }
 
-pub fn run(&Arguments { nodes, services }: &Arguments) -> Result<()> {
+pub fn run(&Arguments { nodes, services, apply }: &Arguments) -> Result<()> {
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
     let lab = &Fleet::up(Layout { nodes: 3, gateways: 1, impatient: true, ..Layout::default() })?;
@@ -68,6 +71,11 @@ pub fn run(&Arguments { nodes, services }: &Arguments) -> Result<()> {
             rest(3).map(|()| mocks.seen().reports == before)
         })
     })?;
+    if apply > 0 {
+        let lines = String::from_iter((0..apply).map(|number| format!("new{number} -- sleep 600\n")));
+        std::fs::write(lab.scratch().join("services"), lines)?;
+        phase("apply", &|| lab.order(&["apply", "--file", "services"]))?;
+    }
     phase("at rest", &|| rest(5))?;
     (0..3).try_for_each(|_| phase("status", &|| lab.order(&["status"])))?;
     phase("status of one", &|| lab.order(&["status", "s1", "--json"]))?;
