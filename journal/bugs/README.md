@@ -23,7 +23,6 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A thousand connections stall a forking server](forking-flood.md)
 - [A recovery or import never ended if its copies took a minute, or one disk failed](founding-starts-over.md)
 - [One lost rack held a service that was growing or shrinking](four-voters.md)
-- [A handover was ordered again every second](handover-loop.md)
 - [A primary whose disk hung stayed `protected`](hung-disk.md)
 - [New clients once waited 60 s for a service that was protected](late-second-load.md)
 - [After failures on every machine, clients wait for the next try](long-back-off.md)
@@ -42,6 +41,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A forking server served only the clients that had left](serving-only-those-who-left.md)
 - [A slow disk beside a lost copy stalled Redis for 14 s](slow-disk-window.md)
 - [Copies for slow gateways bred further copies](storm-of-copies.md)
+- [Questions kept the gateways' queues full](storm-of-questions.md)
 - [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](stragglers.md)
 - [A timer that was set just after the last epoch started over at a move](timer-starts-over.md)
 - [Writes all over a sparse mapped file take seconds, every time](too-many-windows.md)
@@ -462,6 +462,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](frames-after-a-move.md)
 - [A futex's waiter slept on after its owner had ended, or its file was first written](futex-waiter-is-forgotten.md)
 - [Other threads saw a private mapping of a file half made](half-made-mappings.md)
+- [A handover was ordered again every second](handover-loop.md)
 - [Most of ten processes starved for one `flock`](herd-starves.md)
 - [A store that the host made for the program ended the tracking of its page](host-store-ends-tracking.md)
 - [A brief power cut made a quiet service's timers late](idle-time-before-a-power-cut.md)

@@ -10,6 +10,7 @@
 //! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
+//! | questions are bounded | `restraint` |
 
 #![forbid(unsafe_code)]
 
@@ -21,6 +22,7 @@ mod link;
 mod outage;
 mod packet;
 mod resets;
+mod restraint;
 mod router;
 mod routes;
 mod search;

@@ -23,8 +23,6 @@ const ESCALATION: [(Step, Duration); 3] = [
 const ROUNDS_IF_JAMMED: u32 = 6;
 /// From the last such round. It lets output through before that queue is gone, and then has its clients' backlog to carry.
 const JAMMED_FOR: Duration = Duration::from_secs(5);
-/// From its last word of that. A gateway that lacks a lease asks for one more often.
-const CHOKED_FOR: Duration = Duration::from_secs(1);
 /// Enough for the answer to a first probe.
 const IN_GOOD_TIME: Duration = ESCALATION[1].1;
 
@@ -73,7 +71,6 @@ pub(crate) struct Link<P> {
     /// How often its unconfirmed packets have been taken since then.
     vain_rounds: u32,
     jammed_until: Moment,
-    choked_until: Moment,
     /// From such a round until it has let a packet out in good time.
     pub is_stuck: bool,
     /// Whether its last packet or claim has come through a backup.
@@ -97,7 +94,6 @@ impl<P: Packet> Link<P> {
             is_stuck: false,
             goes_round: false,
             jammed_until: Moment::default(),
-            choked_until: Moment::default(),
         }
     }
 
@@ -191,15 +187,6 @@ impl<P: Packet> Link<P> {
 
     pub fn is_jammed(&self, now: Moment) -> bool {
         now < self.jammed_until
-    }
-
-    pub fn note_choked(&mut self, now: Moment, is_choked: bool) {
-        self.choked_until = if is_choked { now + CHOKED_FOR } else { now };
-    }
-
-    /// It is then sent nothing, as if the way there were cut. All that it got would only lengthen its queue.
-    pub fn is_choked(&self, now: Moment) -> bool {
-        now < self.choked_until
     }
 
     pub fn take_unconfirmed(&mut self, now: Moment) -> Vec<P> {

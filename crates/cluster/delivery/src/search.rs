@@ -66,6 +66,17 @@ impl<P: Packet> Waiting<P> {
         Self { packets, guesses, probed, doubted, refusal, tries_all, since, due, searches }
     }
 
+    /// Whether it is sure to be sought again: TCP repeats it, or it stays here until some gateway is found.
+    fn can_wait(&self) -> bool {
+        let last = self.packets.last().and_then(|it| it.headers().tcp);
+        last.is_some_and(|segment| !segment.opens() && (!segment.reset || self.is_unsent()))
+    }
+
+    /// Whether no gateway has been given it.
+    fn is_unsent(&self) -> bool {
+        self.doubted.is_none() && self.guesses.is_empty()
+    }
+
     fn sought(&self, flow: Flow) -> impl Iterator<Item = Sought> {
         let latest = self.packets.last().map(P::headers).filter(|it| needs_carrier(it));
         let position = latest.and_then(Position::of_outbound).filter(|_| self.doubted.is_none());
@@ -91,6 +102,8 @@ pub(crate) struct Search {
     pub sought: Vec<Sought>,
     /// Whether it is only for the gateways that have had the service's clients.
     pub is_narrow: bool,
+    /// Whether that holds for all of its flows: see [`Waiting::can_wait`].
+    pub can_wait: bool,
     /// Every second retry takes that way too.
     pub through_backups: bool,
     /// For the program, about its queries to name servers that no gateway can deliver.
@@ -218,8 +231,25 @@ impl<P: Packet> Unrouted<P> {
 
     /// Whether segments wait that no gateway has been given.
     pub fn has_unsent_segments(&self) -> bool {
-        let is_unsent = |it: &&Waiting<P>| it.doubted.is_none() && it.guesses.is_empty();
-        self.flows.values().filter(is_unsent).flat_map(|it| &it.packets).any(|it| it.headers().tcp.is_some())
+        self.flows
+            .values()
+            .filter(|it| it.is_unsent())
+            .flat_map(|it| &it.packets)
+            .any(|it| it.headers().tcp.is_some())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
+    /// A gateway that was not asked has spoken. What has waited for that is sought at once.
+    pub fn hasten(&mut self, now: Moment) {
+        let has_waited = |it: &Waiting<P>| it.can_wait() && it.is_unsent() && it.searches > 2;
+        for (flow, waiting) in self.flows.iter_mut().filter(|(_, it)| has_waited(it)) {
+            self.by_due.remove(&(waiting.due, *flow));
+            waiting.due = waiting.due.min(now);
+            self.by_due.insert((waiting.due, *flow));
+        }
     }
 
     pub fn next_search(&self) -> Option<Moment> {
@@ -227,12 +257,15 @@ impl<P: Packet> Unrouted<P> {
         self.by_due.first().map(|(due, _)| (*due).max(self.last_search + gap.max(SEARCH_GAP)))
     }
 
-    pub fn search(&mut self, now: Moment) -> Option<Search> {
+    /// If it is `restrained`, all gateways are asked only once in that time, unless a connection has just lost its way.
+    pub fn search(&mut self, now: Moment, restrained: Option<Duration>) -> Option<Search> {
         self.next_search().filter(|due| now >= *due)?;
         self.last_search = now;
-        let (mut search, mut is_for_trouble) = (Search::default(), false);
-        search.is_narrow = self.booked_until > now + LASTING_GAP * BROADCASTS_IN_A_BURST
-            && self.last_broadcast.is_some_and(|at| now < at + LAST_RETRY);
+        let (mut search, mut is_for_trouble) = (Search { can_wait: true, ..Search::default() }, false);
+        let is_lasting = self.booked_until > now + LASTING_GAP * BROADCASTS_IN_A_BURST;
+        let [is_swamping, is_restrained] = [is_lasting.then_some(LAST_RETRY), restrained]
+            .map(|pause| self.last_broadcast.zip(pause).is_some_and(|(at, pause)| now < at + pause));
+        search.is_narrow = is_swamping || is_restrained;
         while let Some(&(due, flow)) = self.by_due.first().filter(|(due, _)| now >= *due) {
             let waiting = self.flows.get_mut(&flow).expect("what is due is waiting");
             // By now it has been sought both directly and through the backups.
@@ -264,8 +297,8 @@ impl<P: Packet> Unrouted<P> {
             waiting.tries_all = !waiting.guesses.is_empty();
             let latest = waiting.packets.last().map(P::headers).filter(|it| needs_carrier(it));
             search.sought.extend(waiting.sought(flow));
-            // Only what TCP repeats is sure to be sought again.
-            search.is_narrow &= latest.and_then(|it| it.tcp).is_some_and(|segment| !segment.reset);
+            search.can_wait &= waiting.can_wait();
+            search.is_narrow &= search.can_wait && (is_swamping || latest.is_none() || waiting.searches > 2);
             self.sought_from_some.remove(&flow);
             search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);
             // The first packet for a new address is no sign of any.

@@ -232,6 +232,31 @@ fn a_choked_gateway_is_sent_nothing_until_its_queue_has_gone() {
 }
 
 #[test]
+fn gateways_that_are_silent_or_choked_are_seldom_asked_and_soon_used_when_they_are_back() {
+    for (delay, is_choked, most) in [(Duration::from_secs(3600), false, 26), (QUEUE, true, 12)] {
+        let mut bench = Bench { reaching: 1, is_choked, loses_packets: true, ..Bench::new(CLIENTS, delay) };
+        let mut asked = 0;
+        for (step, client) in (0..CLIENTS).cycle().take(400).enumerate() {
+            bench.send(client, 1);
+            bench.wait_ms(100);
+            let is_new = |due: Moment| due + Duration::from_millis(100) >= bench.now + delay;
+            asked +=
+                bench.queue.iter().filter(|(due, to, _)| step >= 100 && *to == 1 && is_new(*due)).count();
+        }
+        assert!((1..=most).contains(&asked), "one was asked {asked} times in 30 s");
+
+        (bench.delay, bench.is_choked, bench.loses_packets) = (Duration::from_millis(1), false, false);
+        bench.queue.clear();
+        // One that has restarted says nothing.
+        if is_choked {
+            bench.say(0, InboundBody::Ask);
+        }
+        bench.wait_ms(if is_choked { 10 } else { 2000 });
+        assert_eq!(bench.let_out.len(), usize::from(CLIENTS));
+    }
+}
+
+#[test]
 fn copies_that_go_with_resets_die_out() {
     let mut bench = Bench::new(1, QUEUE);
     bench.send(0, SEGMENTS);

@@ -21,6 +21,7 @@ mod replay;
 mod reunion;
 mod ring;
 mod unanswered;
+mod window;
 mod witness;
 
 pub use daemon::backlog::Backlog;

@@ -14,6 +14,9 @@ pub(super) const ROUND: Duration = Duration::from_millis(50);
 /// Each node has its turn once in this many rounds, unless there are too many.
 const ROUNDS_IN_A_CYCLE: usize = 10;
 const MOST_IN_TURN: usize = 4;
+/// Of the probes in a round, only so many may follow one to the same node that could still lie in a queue. A thousand
+/// nodes would else get one in each round as soon as they seem slow, and those would keep the queue full.
+const MOST_BLIND: usize = 32;
 /// A node that has missed a probe gets one in each round, and is out of reach when it has missed this many.
 const MISSES: u8 = 10;
 /// One miss may be chance.
@@ -34,6 +37,10 @@ pub(super) fn is_enough(in_reach: usize, group: &[SocketAddr]) -> bool {
 struct Node {
     /// With the probe that is on its way.
     unanswered: u8,
+    /// The round of its last probe.
+    probed: u64,
+    /// That of the first which it has left unanswered, until that has been news.
+    missed: Option<u64>,
     is_lost: bool,
     is_late: bool,
     /// Whether its last answer was not timely.
@@ -60,6 +67,11 @@ pub(super) struct Survey {
     /// Nodes come and go together, so news of one has all probed, once in a cycle at most.
     has_news: bool,
     rounds_until_sweep: usize,
+    round: u64,
+    /// The latest round from which any probe has been answered. All share one queue, which earlier ones have left.
+    passed: u64,
+    /// The round in which the last answer came.
+    answered: u64,
 }
 
 impl Survey {
@@ -86,6 +98,8 @@ impl Survey {
     }
 
     pub fn note_answer(&mut self, address: SocketAddr, took: Duration) {
+        self.passed = self.passed.max(self.round.saturating_sub(took.div_duration_f32(ROUND) as u64));
+        self.answered = self.round;
         // No lease would come in time over such a way.
         let Some(node) = self.nodes.get_mut(&address).filter(|_| took < LONGEST_LEASE) else { return };
         (node.unanswered, node.is_wanted, node.is_slow) = (0, false, took >= TIMELY);
@@ -100,12 +114,14 @@ impl Survey {
 
     /// The nodes to probe in this round.
     pub fn next_round(&mut self) -> Vec<SocketAddr> {
+        self.round += 1;
+        let (mut in_turn, mut blind) = (Vec::new(), 0);
         self.credit = (self.credit + self.nodes.len()).min(MOST_IN_TURN * ROUNDS_IN_A_CYCLE);
         while self.credit >= ROUNDS_IN_A_CYCLE {
             self.credit -= ROUNDS_IN_A_CYCLE;
             let later = self.cursor.and_then(|last| self.nodes.range(last..).find(|(it, _)| **it != last));
             self.cursor = later.or(self.nodes.first_key_value()).map(|(address, _)| *address);
-            self.cursor.into_iter().for_each(|address| self.doubt(address));
+            in_turn.extend(self.cursor);
         }
         self.rounds_until_sweep = self.rounds_until_sweep.saturating_sub(1);
         let sweeps = self.rounds_until_sweep == 0 && std::mem::take(&mut self.has_news);
@@ -118,7 +134,10 @@ impl Survey {
                 (node.is_lost, self.reach) = (true, None);
             }
             let is_doubted = !node.is_lost && node.unanswered > 0;
-            self.has_news |= is_doubted && node.unanswered == DOUBTFUL_MISSES;
+            // While answers still come from before, it may only lie behind a sweep.
+            let is_lost = |missed: &mut u64| *missed < self.passed || self.round > self.answered + 1;
+            self.has_news |=
+                is_doubted && node.unanswered >= DOUBTFUL_MISSES && node.missed.take_if(is_lost).is_some();
             let doubts = [
                 (&mut node.doubt, (node.unanswered >= DOUBTFUL_MISSES).into()),
                 (&mut node.doubt_of_speed, if node.is_slow { PROBATION } else { 0 }),
@@ -129,9 +148,15 @@ impl Survey {
                     self.reach = None;
                 }
             }
-            if std::mem::take(&mut node.is_wanted) || is_doubted || sweeps {
-                node.unanswered = node.unanswered.saturating_add(1);
-                probed.push(*address);
+            let has_turn = in_turn.contains(address);
+            if std::mem::take(&mut node.is_wanted) || has_turn || is_doubted || sweeps {
+                node.missed = if node.unanswered == 0 { Some(self.round) } else { node.missed };
+                let is_blind = !has_turn && node.unanswered > 0 && node.probed > self.passed;
+                (node.unanswered, blind) = (node.unanswered.saturating_add(1), blind + usize::from(is_blind));
+                if !is_blind || blind <= MOST_BLIND {
+                    node.probed = self.round;
+                    probed.push(*address);
+                }
             }
         }
         probed
@@ -226,6 +251,25 @@ mod tests {
         });
         use Reach::*;
         assert_eq!(reaches, [[All; 2], [All, Most], [Most; 2], [Most; 2], [Few; 2], [Most; 2], [All; 2]]);
+    }
+
+    #[test]
+    fn the_probes_of_a_thousand_nodes_do_not_keep_a_queue_full() {
+        let (mut survey, mut queue) = (fleet(1000), std::collections::VecDeque::new());
+        // The path stands still for a second, and then carries 4,000 probes a second.
+        let lengths = (0..200).map(|round| {
+            queue.extend(survey.next_round().into_iter().map(|it| (round, it)));
+            for (sent, node) in
+                queue.drain(..queue.len().min(if (40..60).contains(&round) { 0 } else { 200 }))
+            {
+                survey.note_answer(node, ROUND * (round - sent));
+            }
+            queue.len()
+        });
+        let lengths = Vec::from_iter(lengths);
+        let longest = lengths.iter().max().unwrap();
+        assert!(*longest < 2500 && lengths[140..].iter().all(|it| *it == 0), "{lengths:?}");
+        assert_eq!(survey.reach()[0], Reach::All);
     }
 
     #[test]
