@@ -57,7 +57,7 @@ The rule can return once no replica takes turns while clients wait for it. The b
 
 The branch `unfinished/disk-turns-unless-awaited` has it. **It is out too,** since a heavy service then stayed degraded in one run.
 
-**The cause above is now traced.** With every booking logged, the test ran 14 times. In the five runs that waited 2.7 to 3.4 s the woken backup had 22 to 64 waits for a turn, most of them of about 250 ms, and some after the promotion. The eight runs of at most 1.4 s had 6 to 9, as when its service fills.
+**The cause above is now traced.** With every booking logged, the test ran 14 times. In the five runs that waited 2.7 to 3.4 s the woken backup had 22 to 64 bookings that lay ahead, often by about 250 ms, and some after the promotion. The eight runs of at most 1.4 s had 6 to 9, as when its service fills.
 The other run waited 13 s, on cores that other work had taken.
 
 Two rules were added. A replica takes no turns while its service stands still, or can't commit without this backup. And it doesn't take its own clients for a neighbour's.
@@ -70,5 +70,19 @@ The cores were shared, so we put those down to other work, but the 24 were not r
 | With | **5.6; 3.9,** no result, **5.6; 4.1** | 68, 47 |
 
 **The run with no result** waited 300 s for all twenty writers to be protected at once, before any load. At the end one had a backup that was behind.
-**Inferred:** a backup is behind once it lacks what there was 500 ms before, and its primary slows for it only to an epoch in 64 ms (`budget/src/lag.rs`). So turns of 250 ms on one node alone can leave it behind for good, and that is a fleet's usual case.
+**One guess,** which the next table neither shows nor rules out: a backup is behind once it lacks what there was 500 ms before, and its primary slows for it only to an epoch in 64 ms (`budget/src/lag.rs`). So turns of 250 ms on one node alone can leave it behind for good, and that is a fleet's usual case.
 A replica that is behind must take no turns either, and only its primary knows that it is.
+
+### When the writers were there first
+
+`make quick` builds took turns on the same eight cores and one disk. The twenty writers ran for 14 s with no client anywhere, and so gave way to nobody. Then the neighbour's load began, and was measured from its 5th to its 22nd second.
+
+| | Without | With |
+|---|---|---|
+| The neighbour's p50, s | 10.2, 1.3, 0.17 | 0.64, 0.74, 0.004 |
+| Its longest wait, s | **23, 14, 5.9** | **6.7,** 2.2, 0.08 |
+| The most services of 21 that were not protected, before the load | 12, 20, 20 | 19, 16, 20 |
+
+The host withheld 89 s of CPU from the first run, and under 1 s from each other. We kept only the load's line of latencies.
+So both builds are degraded in spells with no turns at all, and **both miss the 3 s**. In four of the six runs all twenty never gave way at once while the load lasted, and most services stayed unprotected. `status` slowed too, and etcd shares that disk.
+**Not traced.** A guess is that the disk stands still for seconds, and that a replica which then cuts or applies nothing renews neither its claim to be light nor its word that it is heavy. `bench alone --test neighbours` misses this, since it first waits until all are protected.

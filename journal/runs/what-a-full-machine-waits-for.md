@@ -48,7 +48,7 @@ Longer rounds halve p50, and perhaps p99. **They were not taken:** no whole runs
 | Eight of 200 MB, at 9a8c8ef4: their first | 35, 32, 16, 15 | 12, 13, 11, 11 |
 | Their second | 12, 15, 16, 13, 12, 13 | |
 
-So a run's p99 goes by how much of it the fill's checkpoints take, which may be why it was 9.6 to 15 ms. We did not compare that with release 0.3.
+So a run's p99 goes by how much of it the fill's checkpoints take, which may be why it was 9.6 to 15 ms. We did not compare that with release 0.3. A load's first 4 s had 49 ms even with no checkpoint.
 In the second cluster the slowest 1% then waited 1.1 ms longer for their commit, and 0.8 ms longer for cores. Turning flushes or deletions off showed no gain, but the host began to withhold 2% just then. Writing one at a time, at 200 MB/s, lost again, with 25 to 49 ms.
 
 ## A handover
@@ -60,7 +60,7 @@ Nine, by `maintain`, in the first of those clusters. The old primary's last cut 
 | The successor is promoted | 3 to 7 |
 | The gateways' replay is in | 4 to 9 |
 | The first cut, of 69 to 99 packets | 11 to 22 |
-| The second. In five of the nine it has under ten packets | 18 to 28 |
+| The second. In six of the nine it has under ten packets | 18 to 28 |
 | The fourth, when most of the backlog has gone | 28 to 44 |
 | **The longest wait** | 26, 29, 32, 34, 35, 40, 50, 54, 61 |
 
