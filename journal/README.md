@@ -9,6 +9,8 @@ An entry tells of the commits that it names, and a later one may overtake it. [T
 | [Runs](runs/README.md) | a measurement, a run on many machines, or an independent check |
 | [Bugs](bugs/README.md) | how a bug showed, its cause, its fix, its test, and what the fix cost |
 
+`patches/` has the code of designs that were tried and left out. The entry that links a patch names the commit that it is for.
+
 Start with [the baseline](runs/baseline.md), [when to cut an epoch](decisions/epochs.md) and [replication](decisions/replication.md).
 
 Models did all of this work, including each review and independent check. "By hand" means outside the test suite, or without a tool.

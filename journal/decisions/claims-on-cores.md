@@ -2,7 +2,7 @@
 Area: Epochs
 
 - **Problem.** Sixteen services of 200 MB on eight cores had a worst p99 of 250 ms, against a target of 25. [Tuning the period](room-for-rounds.md) had gained little.
-- **Tried.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers. The branch `tried/claims-on-cores` has it.
+- **Tried.** A primary claims its [home](home-core.md) for one round at a time. If that is in use it moves to a free core, or waits for one while its input gathers. Commit ba8b2c47 took it out, and has its code.
 - **Result: dropped.** In turns within one cluster of a quick build, the median turn's p99 fell by 12 to 38%. Whole runs of release builds showed no gain:
 
 | In turn, on a calm EPYC | Without, 441d8a6d | With, 8b7c1822 |
@@ -16,7 +16,7 @@ Area: Epochs
 
 The compiler's profile was stale in both. The first run without claims printed its figures and then hung for over 45 s, for no known cause. Checkpoints, and not the sharing of cores, make the worst p99 of such a run.
 
-**Method.** Variants took turns of 2.6 s in random order in one running `bench machine`, by the switches and scripts of the branch `tried/switches-for-rounds`.
+**Method.** Variants took turns of 2.6 s in random order in one running `bench machine`, by switches and scripts that were not kept. [Later ones](../patches/switches-for-checkpoints.patch) are like them.
 *Turn* is the median turn's p99 over all services, and *all* is that of all of a variant's requests. Each row's figures are from one cluster. *EPYC* is a quiet virtual machine with 32 cores, and *Xeon* is four cores of one that was also compiling.
 
 ## What the sixteen wait for
@@ -67,7 +67,7 @@ All claim a core for a round. Each cell is turn; all, in ms. These are builds of
 | 2 of those: p50; cores' µs in program and primary | 70 | 2.2; 141 | | 2.3; 148 | 2.5; 150 |
 
 We don't know what stalled `dispatch` in that one cell. The three designs are within each other's noise on a crowded machine. With cores to spare the unbound ones lose, and staying bound is then just what homes did. So that is the product, but for one change that was not measured: a primary that finds no free core is unbound, or several could be stuck on one in an overload.
-The last column's code, which deletes all that is there for bound threads, is on the branch `tried/claims-without-homes`.
+The last column's code, which deletes all that is there for bound threads, was not kept.
 
 **Sixteen in a release build** were tried only with the last column's design, while the host withheld 25 and 85 s of CPU. Both runs fell seconds behind during the checkpoints, and one primary moved in each.
 The old code's run above had a calm host, so **we can't rule out that claims made that worse.** In turns on the disturbed host both designs had 300 ms. After the checkpoints, p99 was 33, 26, 21 and 23 ms in stretches of 4 s, and 32 in the median turn.

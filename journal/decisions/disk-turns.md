@@ -51,11 +51,11 @@ With it, `lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size`
 
 Timestamps and merging were the first guesses, and both were wrong. In the slow runs the only backup took 1.1 to 1.3 s from its copy to the promotion, and otherwise 0.4 s, on a disk that flushes in 50 ms.
 **Inferred, and not traced:** that backup has been paused since its service was heavy. It wakes, hears so, takes its own clients for a light neighbour's, and gives way to itself, with turns of up to 250 ms.
-The rule can return once no replica takes turns while clients wait for it. The branch `unfinished/disk-turns` has it.
+The rule can return once no replica takes turns while clients wait for it. Commit 09e22826 took it out, and has its code.
 
 ## A second try
 
-The branch `unfinished/disk-turns-unless-awaited` has it. **It is out too,** since a heavy service then stayed degraded in one run.
+[A patch](../patches/disk-turns-unless-awaited.patch) for 9a8c8ef4 has it. **It is out too,** since a heavy service then stayed degraded in one run.
 
 **The cause above is now traced.** With every booking logged, the test ran 14 times. In the five runs that waited 2.7 to 3.4 s the woken backup had 22 to 64 bookings that lay ahead, often by about 250 ms, and some after the promotion. The eight runs of at most 1.4 s had 6 to 9, as when its service fills.
 The other run waited 13 s, on cores that other work had taken.

@@ -54,7 +54,7 @@ The last two rows also have backups that apply in smaller slices. Without the re
 | Time slices of 0.1 ms for backups, logs and gateways | 3.7; 7.4; 0.705 | |
 | Those in real time | 4.0; 12.3; 0.736 | |
 
-**More primaries than cores.** The first eight take the homes, and the rest run in those. Two remedies were measured by switches, and are written out, untested, on the branches `tried/no-homes-when-too-few` and `tried/two-homes-on-a-core`:
+**More primaries than cores.** The first eight take the homes, and the rest run in those. Two remedies were measured by switches, whose code was not kept:
 
 | Turn; worst | Homes as they are | None | Two to a core |
 |---|---|---|---|

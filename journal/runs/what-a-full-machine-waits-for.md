@@ -5,7 +5,7 @@ Area: Measurements
 - **Found.** The sixteen wait for cores, with or without checkpoints, and so do release 0.3's. Eight pay 2 to 4 ms of p99 while whole images are written. Most of a handover comes after the promotion.
 - **Result.** No change to the product. Longer rounds probably help the sixteen, but come nowhere near 25 ms.
 
-**Method.** Release builds of 60abcd99, and of 9a8c8ef4 where it says so, with the switches and `scripts/take-turns` of the branch `tried/switches-for-checkpoints`. `scripts/jobs-1` and `jobs-2` there have each command.
+**Method.** Release builds of 60abcd99, and of 9a8c8ef4 where it says so, with the switches and `scripts/take-turns` of [a patch](../patches/switches-for-checkpoints.patch) for 9a8c8ef4.
 The cluster had eight cores of a virtual machine with 32 (AMD EPYC), under the bursty load, with every answer checked. Each figure is of **one run**. The host withheld 41 to 83 s of CPU from each run of sixteen.
 
 ## Sixteen services of 200 MB
