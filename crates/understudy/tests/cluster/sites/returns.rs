@@ -133,7 +133,8 @@ fn a_site_that_can_be_reached_stops_before_its_standby_answers_and_stays_so_with
     let mut at_west = Vec::new();
     let at_east = answers_during(east, &server, || {
         at_west = answers_during(west, &server, || {
-            west.ok(&format!("takeover kv --from east {FOR_GOOD}"));
+            let said = west.ok(&format!("takeover kv --from east {FOR_GOOD}"));
+            assert!(said.contains("of its nodes have stopped"), "{said}");
             await_hold(east, "kv", "taken over by west");
             east.lab.fault(Action::Restart, &NODES_AND_GATEWAYS).unwrap();
             await_hold(east, "kv", "taken over by west");
@@ -146,27 +147,30 @@ fn a_site_that_can_be_reached_stops_before_its_standby_answers_and_stays_so_with
 fn a_site_waits_for_its_standby_only_after_losing_all_replicas_and_keeps_its_connections() {
     let sites @ Sites { east, west } = &Sites::joined();
     east.run_redis("alone", "");
+    east.run_redis("restored", "--standby west");
     let load = east.load(&[east.run_redis("kv", "")], Plan { max_stall: None, ..light_load() });
     let flows = || load.wait_for_answers(50).unwrap();
     sites.cut();
     east.ok("update kv --standby west");
+    east.ok("backup restored --to backups");
+    east.ok("restore restored --from backups --accept-loss");
     // In the end no replica has heard from west, and none has been running since the start.
     let status = east.await_state("kv", State::Protected);
     for node in status.primary.into_iter().chain(status.backups) {
         east.lab.fault(Action::Restart, &[machine(node).into()]).unwrap();
         flows();
-        east.await_state("kv", State::Protected);
+        ["kv", "restored", "alone"].iter().for_each(|name| _ = east.await_state(name, State::Protected));
     }
 
     let answers = |work: &dyn Fn()| answers_during(east, &[redis(east, "kv")], work);
     east.lab.fault(Action::Restart, &NODES_AND_GATEWAYS).unwrap();
     let held = answers(&|| {
-        await_hold(east, "kv", "waits for west");
+        ["kv", "restored"].iter().for_each(|name| await_hold(east, name, "waits for west"));
         assert_eq!(ask(&east.connect("alone", 6379), "PING"), "+PONG");
         east.refused("resume --all", "--site-is-off");
     });
     assert_eq!(held.len(), 0);
-    assert_eq!(east.ok("resume --all --site-is-off"), "kv is resumed\n");
+    assert_eq!(east.ok("resume --all --site-is-off").matches("is resumed").count(), 2);
     flows();
 
     sites.link();
@@ -177,7 +181,7 @@ fn a_site_waits_for_its_standby_only_after_losing_all_replicas_and_keeps_its_con
     flows();
 
     east.lab.fault(Action::Restart, &[Target::Etcd, Target::Control]).unwrap();
-    east.ok("update kv --standby none");
+    ["kv", "restored"].iter().for_each(|name| _ = east.ok(&format!("update {name} --standby none")));
     let is_bound = |node| {
         let folder = hosting::folder::Folder(east.lab.disk(Machine::Node(node)));
         let load = |service| hosting::folder::load::<model::Assignment>(&folder.assignment(service)).unwrap();
