@@ -48,6 +48,13 @@ No step deletes anything.
 `authority/sites.rs` has three nodes that go off and on at will, with the product's `Clearance`, answers that are delayed across restarts, and peers. Eleven rules each have a planted bug that it finds. It also finds the stated limits.
 Writing it changed one rule. The fence did not wait for the last of a service's nodes, since no replica serves alone. But that one could still have its grant, and pass it to two others that restart before saving the takeover. Now only its process may be stuck: its daemon must know.
 
+## What was measured
+
+Two Redis services on the same three nodes, one with a standby 40 ms away and one with none, on four cores with the optimized test build. The nodes lost power for 4 to 8 s, twelve times, with etcd down. From their return to the next answer on an open connection, both took 1.28 to 1.33 s, and were never over 0.01 s apart. So west's answer comes within the wait for old leases. A node that is off for minutes was not tried, nor a fleet.
+
+Six rules were taken out of the product in turn, and `sites::returns` failed each time: the hold after a start, the bond after `--standby none`, the saved takeover, the generations, the peers' word and the fence.
+The fence's test passed without it at first, since an import takes longer than west's next call. It now also checks that east's nodes have confirmed.
+
 ## The way to a planned switch
 
-It would be a mark that east asks for itself, after a last point. The mark, the fence and the withdrawal would stay as they are.
+It would be a mark that east asks for itself, after a last point, with the same fence and withdrawal. It was not built: to stall for under 3 s, west must first load ahead into running replicas.
