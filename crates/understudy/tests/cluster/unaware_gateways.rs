@@ -20,10 +20,13 @@ const FIRST: Target = Target::Machine(Machine::Gateway(1));
 fn an_address_is_not_given_out_again_until_every_gateway_has_heard_that_it_is_free() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let run = |name, host| format!("run {name} --address 10.200.0.{host} -- sleep 600");
-    for (name, host) in [("early", 7), ("old", 8), ("older", 9)] {
+    for (name, host) in [("marker", 6), ("early", 7), ("old", 8), ("older", 9)] {
         cluster.ok(&run(name, host));
     }
     cluster.ok("rm early");
+    // A gateway saves a removal before it tells etcd so. Once etcd has its word of a later one, it has that too.
+    cluster.ok("rm marker");
+    cluster.ok(&run("successor", 6));
     await_value(|| routes_at(&cluster, 1), |it| it.contains("older") && !it.contains("early"));
     cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
     cluster.ok("rm old");
