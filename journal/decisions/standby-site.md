@@ -16,7 +16,7 @@ Area: Running a program
 | The mark "taken" | east's service, and the copy's growth | the operator's word; every copy has been read, and admitted on trial | it is repeated, or undone |
 | Going live | the service, at west | the mark; a ledger in west's etcd that has no such point, and no undo since | as `import` |
 | The end of a taken copy | it expires later | the ledger has its point | the next `takeover` does it |
-| `--undo` | the mark | west has no service of that name, and its ledger refuses any admission meanwhile | it is repeated |
+| `--undo` | the mark | west's etcd is whole and has no service of that name, its ledger refuses any admission meanwhile, and [the mark is no later than the command](../runs/check-of-the-second-site.md) | it is repeated |
 | `site rm` | at east, the key; at west, the copies and marks | nothing counts on them, or the operator's word | a renamed folder, deleted at the next start |
 
 ## Decisions

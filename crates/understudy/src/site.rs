@@ -172,6 +172,12 @@ async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
             followed.taken.len()
         );
     }
+    if let Some((_, followed)) = followed.as_ref().filter(|(_, it)| it.cluster.is_none() && !is_off) {
+        bail!(
+            "the archive can't tell what it has of {site}: {}. To delete that all the same, add --site-is-off",
+            cell(followed.trouble.as_ref())
+        );
+    }
     if is_standby || !bound.is_empty() {
         crate::revoke::revoke(cluster, site.into()).await?;
     }

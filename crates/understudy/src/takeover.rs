@@ -287,7 +287,7 @@ async fn give_back(cluster: &Cluster, Arguments { services, from, .. }: &Argumen
         }
     };
     ensure!(!names.is_empty(), "each service that is marked as taken from {from}, if any, exists here");
-    cluster.give_back(origin, &names).await?;
+    cluster.give_back(origin, &names, followed.generation).await?;
     names
         .iter()
         .for_each(|name| println!("{name} is {from}'s again, and goes on there if that still has it"));

@@ -139,8 +139,12 @@ async fn finish(State(daemon): Archive, Path(copy): Path<(SiteName, ServiceName)
     daemon.with_copy(copy, Site::finish).await
 }
 
-async fn give_back(State(daemon): Archive, Path(copy): Path<(SiteName, ServiceName)>) -> Answer<()> {
-    daemon.with_copy(copy, |site, name, _| site.titles.give_back(name)).await
+async fn give_back(
+    State(daemon): Archive,
+    Path(copy): Path<(SiteName, ServiceName)>,
+    Json(seen): Json<u64>,
+) -> Answer<()> {
+    daemon.with_copy(copy, move |site, name, _| site.titles.give_back(name, seen)).await
 }
 
 async fn listing(State(daemon): Archive, Path(place): Path<Place>) -> Answer<Listing> {

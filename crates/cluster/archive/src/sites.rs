@@ -22,7 +22,7 @@ use model::SiteName;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use vault::{Key, SealedFiles};
-use wire::{Credentials, Role};
+use wire::{Credentials, Identity, Role};
 
 use crate::keeper::Keepers;
 use crate::shared::{Shared, lock};
@@ -55,7 +55,17 @@ pub struct Site {
 struct Following {
     cluster: Option<ClusterId>,
     expires: Option<Time>,
+    /// What that cluster calls this one.
+    holder: Option<Identity>,
     tasks: JoinSet<()>,
+}
+
+impl Following {
+    /// Unless that name has been revoked, which ends the task.
+    fn holder(&mut self) -> Option<Identity> {
+        self.tasks.try_join_next();
+        self.holder.filter(|_| !self.tasks.is_empty())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +126,15 @@ impl Sites {
                 let (heard, trouble) = site.shared.contact();
                 let (copies, taken) = (site.keepers.count_open(), site.titles.report().taken);
                 let Following { cluster, expires, .. } = *lock(&site.following);
-                Followed { cluster, expires, heard, trouble, copies, taken }
+                Followed {
+                    cluster,
+                    expires,
+                    heard,
+                    trouble,
+                    copies,
+                    taken,
+                    generation: site.titles.generation(),
+                }
             }
         };
         let all = lock(&self.all).clone();
@@ -129,6 +147,15 @@ impl Sites {
         let _turn = self.changing.lock().await;
         let is_known = lock(&self.all).contains_key(&name);
         let known = is_known.then(|| self.get(name)).transpose()?;
+        // Under another name it would hear that no service has it as its standby, and end all copies.
+        let holder = known.as_ref().and_then(|site| lock(&site.following).holder());
+        if let Some(holder) = holder.filter(|it| *it != token.holder) {
+            bail!(
+                "{name} calls this cluster {0}, and that token is for {1}: get one there with `understudy site add {0}`",
+                holder.name(),
+                token.holder.name()
+            );
+        }
         let files = token.fetch().await?;
         let access = Access::of(&files)?;
         ensure!(access.id != self.own_id, "that token is this cluster's own: use it at the other site");
@@ -227,6 +254,7 @@ impl Sites {
             }
         };
         (following.expires, following.tasks) = (Some(credentials.expiry().into()), JoinSet::new());
+        following.holder = Some(credentials.identity());
         site.shared.set_cluster(Cluster::of_archive(&self.home, config, credentials.clone()));
         let (shared, keepers, address, titles) =
             (site.shared.clone(), site.keepers.clone(), self.address, site.titles.clone());

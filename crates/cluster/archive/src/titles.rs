@@ -46,6 +46,8 @@ pub struct TakenPoint {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Saved {
+    /// The other site listens only to the first that it has heard of.
+    id: u64,
     /// Each with the generation of its mark.
     taken: BTreeMap<ServiceName, u64>,
     /// It grows with each change of those, and is no less than the time, so that a later standby goes on from it.
@@ -140,7 +142,7 @@ impl Titles {
     pub fn create(folder: &Path) -> Result<()> {
         let file = Self::file_in(folder);
         if file.load::<Saved>()?.is_none() {
-            file.save(&Saved::default())?;
+            file.save(&Saved { id: rand::random(), ..Saved::default() })?;
         }
         Ok(())
     }
@@ -170,7 +172,7 @@ impl Titles {
         lock(&self.0).saved.has_released(point)
     }
 
-    /// It can be repeated.
+    /// It can be repeated. That dates the mark anew, so that no undo which has begun before can take it back.
     pub fn take(&self, name: ServiceName, point: TakenPoint) -> Result<()> {
         let mut state = lock(&self.0);
         ensure!(
@@ -178,16 +180,23 @@ impl Titles {
             "{name} has given this standby up since its last point, and would go on there without asking"
         );
         state.change(|saved| {
-            if !saved.taken.contains_key(&name) {
-                let generation = saved.advance();
-                saved.taken.insert(name, generation);
-            }
+            let generation = saved.advance();
+            saved.taken.insert(name, generation);
         })
     }
 
-    /// The other site's copy may then serve again.
-    pub fn give_back(&self, name: ServiceName) -> Result<()> {
-        lock(&self.0).change(|saved| _ = saved.taken.remove(&name).map(|_| saved.advance()))
+    pub fn generation(&self) -> u64 {
+        lock(&self.0).saved.generation
+    }
+
+    /// The other site's copy may then serve again. `seen` is from before the name was found to be free here.
+    pub fn give_back(&self, name: ServiceName, seen: u64) -> Result<()> {
+        let mut state = lock(&self.0);
+        ensure!(
+            state.saved.taken.get(&name).is_none_or(|marked| *marked <= seen),
+            "{name} has just been taken over again by another command, and stays taken"
+        );
+        state.change(|saved| _ = saved.taken.remove(&name).map(|_| saved.advance()))
     }
 
     /// Waits until no node that is in touch can serve a service that is taken. Returns how many have confirmed that.
@@ -210,7 +219,11 @@ impl Titles {
 
     pub fn report(&self) -> Report {
         let state = lock(&self.0);
-        Report { taken: state.saved.taken.keys().copied().collect(), released: state.agreed.clone() }
+        Report {
+            id: state.saved.id,
+            taken: state.saved.taken.keys().copied().collect(),
+            released: state.agreed.clone(),
+        }
     }
 
     /// Whichever of a release and a takeover is saved first wins.
@@ -314,7 +327,7 @@ mod tests {
         assert_eq!(ask(&titles(folder.path()), "n1", 1, Clearance::Unknown, false), Some(false));
         titles(folder.path()).take(name(), POINT).unwrap();
         assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Unknown, false), Some(true));
-        titles(folder.path()).give_back(name()).unwrap();
+        titles(folder.path()).give_back(name(), u64::MAX).unwrap();
         assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Taken(u64::MAX), true), Some(false));
     }
 

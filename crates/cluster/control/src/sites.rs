@@ -32,6 +32,8 @@ pub struct Followed {
     /// How many copies could be taken over.
     pub copies: usize,
     pub taken: BTreeSet<ServiceName>,
+    /// Of those marks.
+    pub generation: u64,
 }
 
 /// The latest point of one of another site's services.
@@ -73,6 +75,16 @@ pub struct Takeover {
     /// [`Ledger::undos`], as it was before the copy was marked as taken.
     pub undos: u64,
     pub size: Size,
+}
+
+/// Comes before the marks of some names are taken back, and again after that.
+#[derive(Serialize, Deserialize)]
+pub struct Undo {
+    pub site: SiteName,
+    pub names: Vec<ServiceName>,
+    pub is_undoing: bool,
+    /// As in an [`Admission`](crate::api::Admission).
+    pub is_first: bool,
 }
 
 /// What etcd remembers of the takeovers of one name from one site. It outlasts the services.

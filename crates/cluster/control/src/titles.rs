@@ -26,6 +26,8 @@ pub struct Duties {
 /// To a control daemon. All of it is on the standby's disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// Of the file that has its marks.
+    pub id: u64,
     pub taken: BTreeSet<ServiceName>,
     /// Those of the last duties that it has agreed to.
     pub released: Releases,

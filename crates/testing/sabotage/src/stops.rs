@@ -11,6 +11,8 @@ pub enum Point {
     TakeoverMarked,
     /// Its services are live, and it has yet to tell the archive.
     TakeoverLive,
+    /// `takeover --undo` has found no such service here, and has yet to take the marks back.
+    UndoBegun,
 }
 
 // Lets a test hit a moment without sleeping. Off because the process stands still until it is woken. Turn it on only

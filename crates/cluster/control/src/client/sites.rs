@@ -14,7 +14,7 @@ use wire::{Identity, Role, ServiceName};
 
 use super::{Cluster, within};
 use crate::fleet::Fleet;
-use crate::sites::{Followed, Invited, Ledger, StandbyCopy};
+use crate::sites::{Followed, Invited, Ledger, StandbyCopy, Undo};
 use crate::time::Time;
 use crate::tokens::Token;
 
@@ -102,13 +102,16 @@ impl Cluster {
         self.decide(Method::GET, "/v1/takeovers", &()).await
     }
 
-    /// Takes marks back, unless this cluster has a service of one of those names.
-    pub async fn give_back(&self, origin: Origin, names: &[ServiceName]) -> Result<()> {
-        self.decide::<()>(Method::DELETE, "/v1/takeovers", &(origin.site, names, true)).await?;
+    /// Takes marks back, unless this cluster has a service of one of those names, or they are later than `generation`.
+    pub async fn give_back(&self, origin: Origin, names: &[ServiceName], generation: u64) -> Result<()> {
+        let is_first = self.home.new_cluster_token().exists();
+        let undo = |is_undoing| Undo { site: origin.site, names: names.to_vec(), is_undoing, is_first };
+        self.decide::<()>(Method::DELETE, "/v1/takeovers", &undo(true)).await?;
+        stops::pass(Point::UndoBegun);
         for name in names {
-            self.ask_about::<()>(origin, &format!("histories/{name}/return"), &()).await?;
+            self.ask_about::<()>(origin, &format!("histories/{name}/return"), &generation).await?;
         }
-        self.decide(Method::DELETE, "/v1/takeovers", &(origin.site, names, false)).await
+        self.decide(Method::DELETE, "/v1/takeovers", &undo(false)).await
     }
 
     async fn ask_about<T: DeserializeOwned>(

@@ -98,6 +98,21 @@ pub fn awaited(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Opti
     })
 }
 
+/// Why a service that etcd doesn't list may still answer here, now or when its machines return.
+pub fn doubt_of_absence(mirror: &Mirror, is_first: bool) -> Option<String> {
+    if !mirror.plan.is_whole && !is_first {
+        return Some(
+            "etcd may have lost services: bring all nodes back, and run `understudy reclaim`".to_owned(),
+        );
+    }
+    let gateway =
+        mirror.still_routed().into_values().next().or(silent_gateway(mirror).map(Machine::Gateway))?;
+    Some(format!(
+        "{gateway} may route to a service that was removed, or that etcd has lost: bring it back in touch, or stop it for \
+         good and see `understudy forget --help`"
+    ))
+}
+
 /// A gateway that may route to a service which nobody in touch knows of.
 fn silent_gateway(mirror @ Mirror { fleet, heard_gateways, .. }: &Mirror) -> Option<GatewayId> {
     // etcd has lost it, and so perhaps nodes too. It takes two nodes' word, as all such news does.

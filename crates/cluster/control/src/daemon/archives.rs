@@ -44,6 +44,9 @@ async fn report(
 ) -> Result<Json<Duties>, Failure> {
     let (view, Json(networks)) = (api.view().await?, networks::list(State(api.clone())).await?);
     let site = caller.site();
+    if let Some(site) = site {
+        super::titles::require_same_marks(&view, site, &titles).await?;
+    }
     let (write, fleet, sizes) = {
         let mirror @ Mirror { fleet, .. } = &*view.mirror.borrow();
         let duties = to_archive(fleet, site);

@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::State;
 use model::SiteName;
-use wire::ServiceName;
+use tokio::time::timeout;
 
+use super::addresses::doubt_of_absence;
 use super::api::Api;
+use super::mirror::Mirror;
+use super::view::PATIENCE;
 use crate::fleet::sites::Site;
 use crate::https::{Failure, revoked};
-use crate::sites::Ledger;
+use crate::sites::{Ledger, Undo};
 use crate::store::{self, keys};
 
 /// One that is there stays as it is.
@@ -37,9 +40,11 @@ pub async fn ledgers(State(api): State<Api>) -> Result<Json<BTreeMap<String, Led
 /// Says that the marks of some names are about to be taken back, or have been.
 pub async fn undo(
     State(api): State<Api>,
-    Json((site, names, is_undoing)): Json<(SiteName, Vec<ServiceName>, bool)>,
+    Json(Undo { site, names, is_undoing, is_first }): Json<Undo>,
 ) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
+    let doubt = |mirror: &Mirror| doubt_of_absence(mirror, is_first).filter(|_| is_undoing);
+    let _ = timeout(PATIENCE, view.mirror.clone().wait_for(|it| doubt(it).is_none())).await.is_ok();
     let noted = view.change(None, |mirror, changes| {
         let lost = mirror.registry.believed().filter(|it| mirror.may_be_running(it)).map(|it| it.name);
         let held = mirror.fleet.unrecorded().flat_map(|ahead| ahead.values().map(|it| it.name));
@@ -48,6 +53,9 @@ pub async fn undo(
             return Err(Failure::Refused(format!(
                 "{name} exists here, and both sites would answer: `understudy rm {name}` first"
             )));
+        }
+        if let Some(why) = doubt(mirror) {
+            return Err(Failure::Refused(format!("nothing is undone, since both sites might answer: {why}")));
         }
         for &name in &names {
             let ledger = mirror.ledger(site, name);

@@ -11,13 +11,37 @@ use super::view::View;
 use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
 use crate::placement::MOST_CHANGES;
+use crate::store::{self, keys};
 use crate::titles::{Duties, Releases, Report};
+
+/// Of two archives with tokens for one name, each would deny the other's takeovers. So only the first hears of the nodes.
+pub async fn require_same_marks(
+    view: &View,
+    site: SiteName,
+    Report { id, .. }: &Report,
+) -> Result<(), Failure> {
+    let key = keys::MARKS.key(site);
+    loop {
+        match view.session.get::<u64>(&key).await? {
+            None => {
+                _ = view.session.transact(vec![store::unchanged(&key, 0)], vec![store::put(&key, id)]).await?
+            }
+            Some(first) if first == *id => return Ok(()),
+            Some(_) => {
+                return Err(Failure::Refused(format!(
+                    "another archive has joined as {site}, and this one doesn't know what that has taken over: remove the \
+                     site here, and add it under a new name"
+                )));
+            }
+        }
+    }
+}
 
 /// Hears a standby, and answers it.
 pub async fn exchange(
     view: &View,
     site: SiteName,
-    Report { taken, released }: &Report,
+    Report { taken, released, .. }: &Report,
 ) -> Result<Duties, Failure> {
     let is_known = |fleet: &Fleet| fleet.taken.get(&site).map_or(taken.is_empty(), |known| known == taken);
     if !is_known(&view.mirror.borrow().fleet) || !released.is_empty() {

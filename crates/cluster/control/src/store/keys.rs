@@ -70,6 +70,9 @@ pub const REVOKED: Folder = Folder("understudy/revoked/");
 /// Batches of events, by the time of the last in each.
 pub const EVENTS: Folder = Folder("understudy/events/");
 
+/// By standby site: the id of the file in which it keeps its marks.
+pub const MARKS: Folder = Folder("understudy/marks/");
+
 /// By their tokens' ids.
 pub const INVITATIONS: Folder = Folder("understudy/invitations/");
 

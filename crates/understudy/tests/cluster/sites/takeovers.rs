@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use control::archiving::Report;
 use control::fleet::Fleet;
 use control::https::Connection;
+use control::kept_file::JsonFile;
 use control::time::Time;
 use futures::TryStreamExt;
 use lab::dev::{Layout, Machine, Oddity};
 use lab::load::{Plan, read_history};
 use rand::Rng;
+use rustix::process::{Pid, Signal, kill_process};
 use sabotage::stops::Point;
 use serde_json::{Value, json};
 use wire::{Authority, Identity, Role};
@@ -21,6 +23,7 @@ use super::{FOR_GOOD, Sites, await_copy, copy_of, join};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, seeded_random, stop_at};
 use crate::life::restores::increment;
 use crate::life::rewinds::assert_is_as_of;
+use crate::lost_etcd;
 
 fn count(cluster: &TestCluster, name: &str) -> usize {
     increment(&cluster.connect(name, 6379)).unwrap()
@@ -123,6 +126,33 @@ fn a_service_is_drilled_beside_a_namesake_taken_over_and_brought_back_with_all_i
     await_value(|| east.command("update kv --standby west").output().unwrap(), |it| it.status.success());
     await_copy(west, "east", "kv");
     assert_eq!((count(east, "kv"), &copy_of(west, "east", "kv")["state"]), (6, &json!("ready")));
+}
+
+#[test]
+fn no_undo_takes_back_the_mark_of_a_service_that_may_answer_here() {
+    let Sites { east, west } = &Sites::joined();
+    east.run_redis("kv", "--standby west");
+    await_copy(west, "east", "kv");
+    let (takeover, undo) = (format!("takeover kv --from east {FOR_GOOD}"), "takeover kv --from east --undo");
+    interrupt(west.command(&takeover), Point::TakeoverMarked);
+    let mut late = stop_at(Point::UndoBegun, west.command(undo));
+    west.ok(undo);
+    lost_etcd::back_up(west);
+    west.ok(&takeover);
+    kill_process(Pid::from_child(&late), Signal::CONT).unwrap();
+    assert!(!late.wait().unwrap().success());
+    assert_eq!(count(west, "kv"), 1);
+
+    west.ok("dev fault kill nodes gateways");
+    for lose_etcd in [lost_etcd::restore, |west: &TestCluster| _ = west.ok("dev fault wipe etcd")] {
+        lose_etcd(west);
+        let is_refused =
+            |it: &Output| String::from_utf8_lossy(&it.stderr).contains("both sites might answer");
+        let outcome =
+            await_value(|| west.command(undo).output().unwrap(), |it| it.status.success() || is_refused(it));
+        assert!(is_refused(&outcome), "{outcome:?}");
+    }
+    assert!(east.status("kv").taken_over);
 }
 
 /// Nodes with a small system of their own, in `root`. Only the first few can run 32-bit programs.
@@ -240,12 +270,15 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     for route in ["/v1/fleet", "/v1/secrets", "/v1/takeovers", "/metrics"] {
         assert_eq!(ask(Machine::Control(1), route, None), Err(String::new()), "{route}");
     }
+    await_copy(west, "east", "given");
+    let marks = files::Mirrored::at(west.lab.disk(Machine::Archive(1)).join("sites/east/titles"));
+    let id = marks.load::<Value>().unwrap().unwrap()["id"].as_u64().unwrap();
     let report = Report {
         address: (west.lab.layout().address(Machine::Archive(1)), 7430).into(),
         behind: Default::default(),
         open: Vec::new(),
         ages: Default::default(),
-        titles: Default::default(),
+        titles: control::titles::Report { id, ..Default::default() },
     };
     let duties = ask(Machine::Control(1), "/v1/archives", Some(json!(report))).unwrap();
     let services = duties["fleet"]["services"].as_object().unwrap().values();
@@ -257,6 +290,7 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     assert!(audit.contains("/access") && [token, renewal].iter().all(|it| !audit.contains(&it[..40])));
     assert!(!east.lab.home().issued_folder().exists());
     west.refused(&format!("site add twin --token {}", east.ok("site add west")), "is called east here");
+    west.refused(&format!("site add east --token {}", east.ok("site add north")), "calls this cluster west");
 
     east.refused("site rm west", "the standby of given");
     east.ok("site rm west --site-is-off");
@@ -270,12 +304,23 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     assert!(!west.lab.disk(Machine::Archive(1)).join("sites/east").exists());
 
     // An archive that has lost its marks must not answer under the same name.
+    let spare = east.ok("site add north");
     join((west, "north"), (east, "east"));
     await_copy(west, "east", "kept");
+    west.ok("dev fault kill a1");
+    let marks = crate::disks::files(&west.lab.disk(Machine::Archive(1)).join("sites/east"), "titles");
+    marks.iter().for_each(|it| fs::remove_file(it).unwrap());
+    west.ok("dev fault restart a1");
+    await_value(|| west.command("site ls").output().unwrap().stderr, Vec::is_empty);
+    west.refused("site rm east", "can't tell what it has");
     west.ok("dev fault wipe a1");
     await_value(|| west.command("site ls").output().unwrap().stderr, Vec::is_empty);
     west.refused(
         &format!("site add east --token {}", east.ok("site add north")),
         "has joined that cluster before",
     );
+    west.ok(&format!("site add east --token {spare}"));
+    let is_turned_away =
+        |it: &Value| it[0]["trouble"].as_str().is_some_and(|why| why.contains("another archive"));
+    await_value(|| sites_of(west), is_turned_away);
 }
