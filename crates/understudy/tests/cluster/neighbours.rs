@@ -1,13 +1,16 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use control::health::State;
 use lab::dev::{Action, Layout, Machine};
 use lab::load::Plan;
 use rustix::thread::sched_getaffinity;
+use socket2::SockRef;
 
 use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, machine};
 
@@ -19,6 +22,15 @@ fn peak_memory(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     peak.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+}
+
+/// How many cores each of a service's processes may use, on three nodes.
+fn cores_of(cluster: &TestCluster, name: &str) -> BTreeSet<u32> {
+    let (lab, name) = (&cluster.lab, name.parse().unwrap());
+    let processes = (1..=3)
+        .map(Machine::Node)
+        .flat_map(|node| lab.supervisor(node, name).into_iter().chain(lab.program_processes(node, name)));
+    processes.map(|pid| sched_getaffinity(Some(pid)).unwrap().count()).collect()
 }
 
 #[test]
@@ -57,13 +69,7 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let light = cluster.run_dispatch("light", "", "--heap 1M");
     cluster.run_dispatch("heavy", "", "--heap 1M --dirty-rate 100M --dirty-region 7M");
-    let cores_of = |name: &str| -> BTreeSet<_> {
-        let (lab, name) = (&cluster.lab, name.parse().unwrap());
-        let processes = (1..=3)
-            .map(Machine::Node)
-            .flat_map(|node| lab.supervisor(node, name).into_iter().chain(lab.program_processes(node, name)));
-        processes.map(|pid| sched_getaffinity(Some(pid)).unwrap().count()).collect()
-    };
+    let cores_of = |name| cores_of(&cluster, name);
     let all = sched_getaffinity(None).unwrap().count();
 
     let load = cluster.load(&[light], light_load());
@@ -72,6 +78,38 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
     assert_eq!(&cores_of("light") - &[1].into(), [all].into());
     assert_unharmed(load);
     await_value(|| cores_of("heavy"), |cores| *cores == [all].into());
+}
+
+/// They come back with the same work, so giving way would keep it down for good.
+#[test]
+fn a_service_does_not_give_way_while_its_clients_give_up() {
+    const ANSWERS_TOO_LATE: &str = "import contextlib, os, select, socket
+listener, table = socket.create_server(('', 9)), bytearray(7 << 20)
+while True:
+    table[::4096] = os.urandom(len(table) // 4096)
+    while select.select([listener], [], [], 0.03)[0]:
+        with listener.accept()[0] as client:
+            with contextlib.suppress(OSError): client.recv(1), client.recv(1)
+            with contextlib.suppress(OSError): client.send(b'!')";
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let light = cluster.run_dispatch("light", "", "--heap 1M");
+    cluster.ok(&format!("run heavy -- /usr/bin/python3 -c \"{ANSWERS_TOO_LATE}\""));
+    let all = sched_getaffinity(None).unwrap().count();
+    let gives_way = |cores: &BTreeSet<_>| *cores == [all.div_ceil(2)].into();
+
+    let load = cluster.load(&[light], light_load());
+    await_value(|| cores_of(&cluster, "heavy"), gives_way);
+    let give_up = || {
+        let mut client = cluster.connect("heavy", 9);
+        client.write_all(b"?").unwrap();
+        SockRef::from(&client).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(client);
+        thread::sleep(Duration::from_millis(300));
+        cores_of(&cluster, "heavy")
+    };
+    await_value(give_up, |cores| !cores.contains(&all.div_ceil(2)));
+    await_value(|| cores_of(&cluster, "heavy"), gives_way);
+    assert_unharmed(load);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What clients feel: how long their requests take, from the gateway to the answer's release.
 //!
 //! The primary picks a sample of the [`requests`] that it delivers, and the kernel says when the program reads and
-//! answers those. At the end of each *window* it finds the [`causes`]. Nothing of this is saved, or affects the program.
+//! answers those. At the end of each *window* it finds the [`causes`]. Nothing of this is saved, or visible to the program.
 
 mod causes;
 mod recent;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use budget::Path;
 use model::{ByCause, ByStage, Cause, Counters, Durability, Waiting};
-use state::{Journey, Moment, RequestNumber};
+use state::{Journey, Moment, Progress, RequestNumber};
 
 use self::causes::Conditions;
 pub use self::causes::Contention;
@@ -208,6 +208,9 @@ impl<S: Sandbox> Primary<S> {
 
     pub(crate) fn hear_progress(&mut self, now: Moment) {
         self.sandbox.take_progress(|number, progress, at| {
+            if progress == Progress::Abandoned {
+                self.budget.note_abandoned();
+            }
             self.waits.is_watching = true;
             self.waits.requests.hear(now, number, progress, at)
         });
