@@ -23,6 +23,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A thousand connections stall a forking server](forking-flood.md)
 - [A recovery or import never ended if its copies took a minute, or one disk failed](founding-starts-over.md)
 - [One lost rack held a service that was growing or shrinking](four-voters.md)
+- [A server whose clients gave up was slowed as a heavy writer, and stayed down](heavy-once-clients-give-up.md)
 - [A primary whose disk hung stayed `protected`](hung-disk.md)
 - [New clients once waited 60 s for a service that was protected](late-second-load.md)
 - [After failures on every machine, clients wait for the next try](long-back-off.md)

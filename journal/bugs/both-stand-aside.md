@@ -11,4 +11,5 @@ Area: Replication
 - **Test.** `reluctant_backups_whose_requests_cross_*`, in `replica`. Without the fix, 7 of its first 15 cases took 2 to over 60 s, with as little as 25 ms each way. With it, all 108 take one term and under 0.7 s.
 - **On real daemons,** with one backup in maintenance and both 60 ms late, eight standstills of the primary cost up to 4.7 s before, the last ending only as it woke. They cost up to 1.2 s after.
 - **Cost.** A reluctant backup that is first in the common order now wins if the requests cross. It has the role until its node hands it over.
+- **Checked** by reading, by another model. The rank decides only who stands aside, and no vote. Those who have asked defer by one order, and nobody defers to one who has not, so no cycle is left while they agree on that order.
 - **Why nothing saw it.** One test had distance and another reluctance, and none had both. The simulator never makes a replica reluctant.

@@ -98,4 +98,4 @@ Both were ended for time, in mid-round.
 
 - **The Node.js store** had no listener for a socket's errors, so a client's reset ended it, as it does on Linux. The tests of `--impatient` use only the first two programs. It now outlives a reset (ab81c04c), and no test covers that.
 - **The forking store** gave its eight impatient connections no answer for 50 to 118 s, to the end of the round in the one that was traced. There, an older connection was served all along, and the patient ones waited up to 45 s to be accepted.
-  Its primaries got 0.02 to 0.2 cores. Each reset costs a fork of Python, and a child that ends with a traceback, so it took fewer connections than came. Alone in a cluster, on six cores that were 87% busy, it was well within a second of a standstill of 8 s. **Whether it happens on idle cores is not known.**
+  Its primaries got 0.02 to 0.2 cores. Each reset costs a fork of Python, and a child that ends with a traceback, so it took fewer connections than came. Alone in a cluster, on six cores that were 87% busy, it was well within a second of a standstill of 8 s. It later proved to [happen beside idle cores too](../bugs/heavy-once-clients-give-up.md).
