@@ -16,37 +16,61 @@ pub(crate) fn sort<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned:
     entries.sort_by_key(|it| it.turn);
 }
 
+/// How well it is known when a packet has reached its gateway.
+#[derive(Clone, Copy, PartialEq)]
+enum Dating {
+    Sure,
+    /// Its gateway's path has just grown, or a standstill has stretched the only round trip by which that clock is known.
+    Wide,
+    /// Its gateway has stood still with it.
+    InDoubt,
+}
+
+impl Dating {
+    fn of<C>(entry: &Entry<C>, horizon: &Horizon) -> Self {
+        let (came, latest) = entry.dates(horizon);
+        match entry.journey() {
+            Some(journey) if journey.is_in_doubt() => Self::InDoubt,
+            _ if latest - came < TOGETHER * 3 / 2 => Self::Sure,
+            _ => Self::Wide,
+        }
+    }
+}
+
 /// Of two requests, the one with the earlier middle goes first. If that makes the other stale, so would the reverse.
+///
+/// A request with wider dates makes stale all that may be much older. So it goes after the better dated ones whose
+/// clients can't be asked.
 fn go_by_dates<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: impl Fn(&Headers) -> bool) {
-    // A standstill may also have stretched the only round trip by which a gateway's clock is known.
-    let is_sure = |entry: &Entry<C>| {
-        let (came, latest) = entry.dates(horizon);
-        entry.journey().is_none_or(|it| !it.is_in_doubt()) && latest - came < TOGETHER * 3 / 2
-    };
-    let last_requests = entries
-        .iter()
-        .filter(|it| is_sure(it) && it.headers().is_some_and(|it| is_request(it) && is_abandoned(it)));
     // Each with the date by which it will be judged, and its turn.
-    let mut last_requests = Vec::from_iter(last_requests.map(|it| {
-        let (came, latest) = it.dates(horizon);
-        (came - it.journey().map_or(0, drift), came.midpoint(latest))
-    }));
-    last_requests.sort_unstable();
-    for entry in entries {
-        let (came, latest) = entry.dates(horizon);
-        let is_repeat = entry.journey().is_some_and(|it| it.is_repeat);
-        // A request in doubt makes stale all that may be much older. So it goes after those whose clients can't be asked.
-        entry.turn = if is_sure(entry) {
-            came.midpoint(latest)
-        } else if is_repeat && !entry.headers().is_some_and(&is_abandoned) {
-            latest
-        } else {
-            // Another copy of it goes along, and may be dated a tick later.
-            let at_risk = last_requests.partition_point(|(its, _)| *its + TOGETHER < latest + TICK);
-            let last = last_requests[..at_risk].last().map_or(LONG_AGO, |(_, turn)| *turn);
-            // That leaves room for its gateway's earlier packets.
-            (last + TICK).max(came).min(latest)
-        };
+    let mut last_requests = Vec::<(Nanos, Nanos)>::new();
+    for dating in [Dating::Sure, Dating::Wide, Dating::InDoubt] {
+        let mut further = Vec::new();
+        for entry in entries.iter_mut().filter(|it| Dating::of(it, horizon) == dating) {
+            let (came, latest) = entry.dates(horizon);
+            let is_repeat = entry.journey().is_some_and(|it| it.is_repeat);
+            let is_abandoned = entry.headers().is_some_and(&is_abandoned);
+            entry.turn = if dating == Dating::Sure {
+                came.midpoint(latest)
+            } else if is_repeat && !is_abandoned {
+                latest
+            } else {
+                // Another copy of it goes along, and may be dated a tick later.
+                let at_risk = last_requests.partition_point(|(its, _)| *its + TOGETHER < latest + TICK);
+                let last = last_requests[..at_risk].last().map_or(LONG_AGO, |(_, turn)| *turn);
+                // That leaves room for its gateway's earlier packets.
+                (last + TICK).max(came).min(latest)
+            };
+            if is_abandoned && entry.headers().is_some_and(is_request) {
+                further.push((came - entry.journey().map_or(0, drift), entry.turn));
+            }
+        }
+        last_requests.extend(further);
+        last_requests.sort_unstable();
+        // Whatever follows one of them must follow the older ones too.
+        for index in 1..last_requests.len() {
+            last_requests[index].1 = last_requests[index].1.max(last_requests[index - 1].1);
+        }
     }
 }
 

@@ -78,6 +78,19 @@ fn a_last_request_goes_ahead_of_a_frozen_gateways_backlog_however_narrowly_that_
 }
 
 #[test]
+fn a_last_request_whose_path_has_just_grown_goes_ahead_of_a_frozen_gateways_backlog() {
+    let mut bench = after_a_crash(Bench::new(), 2000);
+    bench.paths[1] = 80 * MS;
+    bench.hear(1, Some(bench.now.earlier_by(160 * MS)));
+    bench.bring(0, (1, 'x'), frozen(1200));
+    ['a', RESET].into_iter().for_each(|name| bench.bring(1, (2, name), repeat(700)));
+    bench.finish_far_replay();
+    bench.wait(1);
+    let taken = bench.take();
+    assert!(taken.starts_with('a'), "{taken}");
+}
+
+#[test]
 fn a_frozen_gateways_last_requests_go_in_their_order_and_behind_only_those_that_they_would_overtake() {
     for (age, expected) in [(350, "abcd"), (800, "dABC"), (1150, "dabc")] {
         let mut bench = after_a_hold();
