@@ -8,7 +8,7 @@ use super::recovery;
 use super::view::PATIENCE;
 use crate::api::{Admission, Wanted};
 use crate::fleet::ahead::ADVICE;
-use crate::fleet::{History, Service};
+use crate::fleet::{Fleet, History, Service};
 use crate::https::Failure;
 use crate::placement::{Planner, Refusal};
 use crate::time::Time;
@@ -43,7 +43,11 @@ async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<
     let is_clear = |mirror: &Mirror| addresses::awaited(mirror, admission, network).is_none();
     let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
     let all = &admission.services[..];
-    let placed = all.iter().take_while(|it| view.mirror.borrow().fleet.services.contains_key(&it.id)).count();
+    let placed = {
+        let mirror = view.mirror.borrow();
+        let placed_as = placed_earlier(&mirror.fleet, admission);
+        all.iter().take_while(|it| placed_as(it).is_some()).count()
+    };
     // If one is refused, none is placed.
     if is_trial || all.len() > PLACED_AT_ONCE && placed == 0 {
         let vetted = view.rehearse(|mirror, changes| place(admission, all, mirror, api, changes)).await?;
@@ -55,11 +59,32 @@ async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<
     loop {
         end = all.len().min(end + PLACED_AT_ONCE);
         let part = &all[admitted.len()..end];
-        admitted
-            .extend(view.change(None, |mirror, changes| place(admission, part, mirror, api, changes)).await?);
+        match view.change(None, |mirror, changes| place(admission, part, mirror, api, changes)).await {
+            // The fleet has changed since all were vetted.
+            Err(Failure::Refused(why)) if !admitted.is_empty() => {
+                let count = admitted.len();
+                return Err(Failure::Refused(format!(
+                    "{why}. The {count} before it were placed: see `understudy status`"
+                )));
+            }
+            outcome => admitted.extend(outcome?),
+        }
         if end == all.len() {
             return Ok(admitted);
         }
+    }
+}
+
+/// Finds what an earlier call has made of a service. If that has started over since, it has another id.
+fn placed_earlier<'a>(fleet: &'a Fleet, admission: &Admission) -> impl Fn(&Wanted) -> Option<&'a Service> {
+    let own = fleet.services.values().filter(|it| it.history.command == admission.command);
+    let by_name =
+        BTreeMap::from_iter(own.filter(|_| admission.restorations.is_empty()).map(|it| (it.name, it)));
+    move |wanted| {
+        fleet
+            .services
+            .get(&wanted.id)
+            .or(by_name.get(&wanted.name).copied().filter(|it| it.spec == wanted.spec))
     }
 }
 
@@ -82,8 +107,9 @@ fn place(
     let mut addresses = Addresses::new(mirror, admission, api);
     let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));
     let lost_names = BTreeSet::from_iter(lost.map(|it| it.name));
-    let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
-        if let Some(earlier) = fleet.services.get(id) {
+    let placed_as = placed_earlier(fleet, admission);
+    let mut admit_one = |wanted @ Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
+        if let Some(earlier) = placed_as(wanted) {
             return Ok(earlier.clone());
         }
         let restoration = admission.restorations.get(name);

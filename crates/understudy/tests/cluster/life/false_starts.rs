@@ -176,7 +176,7 @@ fn admit_all<const N: usize>(
     is_import: bool,
 ) -> [Service; N] {
     let services = names.map(|name| wanted(spec, name)).into();
-    ask_to_admit(cluster, spec, services, is_import).unwrap().try_into().unwrap()
+    ask_to_admit(cluster, spec, services, is_import, CommandId(rand::random())).unwrap().try_into().unwrap()
 }
 
 fn wanted(spec: &ServiceSpec, name: &str) -> Wanted {
@@ -189,16 +189,11 @@ fn ask_to_admit(
     spec: &ServiceSpec,
     services: Vec<Wanted>,
     is_import: bool,
+    command: CommandId,
 ) -> Result<Vec<Service>, Failure> {
     cluster.as_operator(async |_| {
         let specs = [(SpecDigest::of(spec), spec.clone())].into();
-        let admission = Admission {
-            specs,
-            services,
-            is_import,
-            command: CommandId(rand::random()),
-            ..Admission::default()
-        };
+        let admission = Admission { specs, services, is_import, command, ..Admission::default() };
         Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await)
     })
 }
@@ -213,15 +208,21 @@ fn more_services_than_one_decision_takes_are_placed_all_or_not_at_all() {
     let chosen = Some(Ipv4Addr::from_bits(app.address.to_bits() + 1));
     services[104].address = chosen;
 
+    let command = CommandId(rand::random());
     let with_a_namesake = [&services[..], &[wanted(&spec, "app")]].concat();
-    let refusal = ask_to_admit(&cluster, &spec, with_a_namesake, true).unwrap_err();
+    let refusal = ask_to_admit(&cluster, &spec, with_a_namesake, true, command).unwrap_err();
     assert!(matches!(&refusal, Failure::Refused(why) if why.contains("app already exists")), "{refusal}");
     assert_eq!(cluster.fleet().services.len(), 1);
 
-    let admitted = ask_to_admit(&cluster, &spec, services.clone(), true).unwrap();
+    let admitted = ask_to_admit(&cluster, &spec, services.clone(), true, command).unwrap();
     assert!(admitted.iter().map(|it| it.id).eq(services.iter().map(|it| it.id)));
     let addresses = BTreeSet::from_iter(admitted.iter().map(|it| it.address));
     assert_eq!((addresses.len(), Some(admitted[104].address)), (105, chosen));
+
+    // As if the call were repeated after the first had started over.
+    services[0].id = ServiceId(rand::random());
+    let again = ask_to_admit(&cluster, &spec, services, true, command).unwrap();
+    assert!(again.iter().zip(&admitted).all(|(one, other)| one.is_same_to_users(other)));
 }
 
 #[test]

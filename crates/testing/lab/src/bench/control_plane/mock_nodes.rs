@@ -127,12 +127,17 @@ impl MockNodes {
         let replica = node::Report {
             service: service.id,
             generation,
-            role: if from == primary { ReplicaRole::Primary } else { ReplicaRole::Backup },
+            role: if from == primary && !service.is_pending() {
+                ReplicaRole::Primary
+            } else {
+                ReplicaRole::Backup
+            },
             term,
             primary: Some(primary),
             members: members.into_iter().filter(|_| from == primary).map(member).collect(),
             program: ProgramState::Running { restarts: 0 },
             handed_over,
+            could_serve: from == primary,
             ..Default::default()
         };
         let ((name, address), digest) = (service.known_as(), Some(service.record().digest()));

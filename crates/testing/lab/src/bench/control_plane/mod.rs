@@ -167,6 +167,8 @@ fn fill_etcd(lab: &Fleet, authority: &Authority, nodes: u32, services: u32) -> R
     }
     let mut writes =
         Vec::from_iter(fleet.nodes.iter().map(|(name, node)| store::put(&keys::NODES.key(name), node)));
+    // Or etcd would count as lost, and give out no address.
+    writes.push(store::put(keys::PLAN, &json!({ "is_whole": true })));
     let mut planner = Planner::new(&fleet);
     for (number, address) in (1..=u64::from(services)).zip(config.service_network.hosts()) {
         let id = ServiceId((1 << 60) + number);
