@@ -44,6 +44,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [Copies for slow gateways bred further copies](storm-of-copies.md)
 - [Questions kept the gateways' queues full](storm-of-questions.md)
 - [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](stragglers.md)
+- [A thawed gateway's requests cost another gateway's last request](thaw-ahead-of-a-last-request.md)
 - [A timer that was set just after the last epoch started over at a move](timer-starts-over.md)
 - [Writes all over a sparse mapped file take seconds, every time](too-many-windows.md)
 - [A primary without a majority used up its packets' tries](tries-spent-without-a-lease.md)

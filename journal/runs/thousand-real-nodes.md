@@ -63,3 +63,8 @@ Of ten parts of 1,000, begun 4 s apart, eight succeeded. The two others did when
 2. Place a large `apply` in parts, or beside the lease's renewal.
 3. Have a service that has lately been deposed for a link rest before the next time.
 4. Only then borrow machines again. These two runs took 230 core-hours.
+
+## The third run
+
+**The question.** [The questions that fed the jam](../bugs/storm-of-questions.md) are bounded, `apply` places in parts, and passing loss no longer deposes a primary. Does the fleet now outlive a lost rack and a drain?
+One machine holds 160 loaded services at most, and so shows neither the cores that those questions took, nor failovers for links. The run gets 100 servers of 7 cores, three machines for etcd, and ten for clients.

@@ -80,6 +80,10 @@ impl Restraint {
         self.troubles.get(&gateway).is_some_and(|it| it.is_choked(now))
     }
 
+    pub fn has_said_choked(&self, gateway: GatewayId) -> bool {
+        self.troubles.get(&gateway).is_some_and(|it| it.choked.is_some())
+    }
+
     pub fn is_silent(&self, now: Moment, gateway: GatewayId) -> bool {
         self.troubles.get(&gateway).is_some_and(|it| now >= it.since + SILENT_AFTER)
     }

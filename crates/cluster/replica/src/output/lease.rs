@@ -17,6 +17,8 @@ pub(super) struct Lease {
     pub grant: Option<Stamp>,
     grant_came: Moment,
     asks: Vec<(u64, Way)>,
+    /// The last that it was asked for while it was choked.
+    pub replay_asked: Option<u64>,
 }
 
 impl Lease {
@@ -27,6 +29,7 @@ impl Lease {
             grant: None,
             grant_came: Moment::default(),
             asks: Vec::new(),
+            replay_asked: None,
         }
     }
 

@@ -162,7 +162,15 @@ impl Output {
         self.router.has_given_up(gateway)
     }
 
-    pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
+    /// A choked gateway is asked only once for each replay. The question is far more likely to be queued than lost.
+    pub fn tell(&mut self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
+        if let OutboundBody::Replay { number, .. } = body
+            && self.router.has_said_choked(gateway)
+            && let Some(lease) = self.granted.iter_mut().find(|it| it.gateway == gateway)
+            && lease.replay_asked.replace(number) == Some(number)
+        {
+            return;
+        }
         send(local, [gateway], self.router.way_to(gateway), None, body);
     }
 

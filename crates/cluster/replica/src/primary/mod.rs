@@ -245,7 +245,7 @@ impl Primary {
         self.output.inherit(writers);
     }
 
-    pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: wire::traffic::OutboundBody) {
+    pub fn tell(&mut self, local: &mut Local, gateway: GatewayId, body: wire::traffic::OutboundBody) {
         self.output.tell(local, gateway, body);
     }
 
@@ -340,8 +340,8 @@ impl Primary {
         let absent = local.membership().members().filter(|voter| !self.is_current(local, voter));
         let absent = absent.map(|voter| voter.node).collect();
         let called = self.roll_call.advance(now, local, absent);
-        if !called.is_empty() {
-            output::ask_to_record(local, &called, reachable(&self.feeds));
+        for (called, through_backups) in called.iter().zip([false, true]).filter(|it| !it.0.is_empty()) {
+            output::ask_to_record(local, called, reachable(&self.feeds).filter(|_| through_backups));
         }
     }
 

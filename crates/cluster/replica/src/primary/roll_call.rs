@@ -10,13 +10,17 @@ use std::time::Duration;
 use state::Moment;
 use wire::{Durability, GatewayId, NodeId, ServiceId};
 
-use super::witness::{LAST_RETRY, is_forgotten};
+use super::witness::is_forgotten;
 use crate::local::Local;
 use crate::membership::{Dropped, Membership};
 
 /// A group whose witnesses all die with one of its voters holds. So many are unlikely to share a rack.
 pub(super) const SPARES: usize = 8;
-const BETWEEN_CALLS: Duration = LAST_RETRY;
+const BETWEEN_CALLS: Duration = Duration::from_millis(200);
+/// While no gateway is in doubt, the pause grows with each call, up to this for each on the roll and that in all. When a
+/// large fleet loses a rack, thousands of primaries call at once, and for as long as their repairs take.
+const PAUSE_FOR_EACH: Duration = Duration::from_millis(300);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A gateway is dropped once it has missed so many calls in a row.
 const MOST_MISSED: u32 = 5;
 /// A voter is away once it has been absent for so many calls. Machines that lose power together don't stop at one instant.
@@ -80,26 +84,29 @@ impl RollCall {
         Turnout { answered, silent: self.canvassed.len() - answered }
     }
 
-    /// Returns whom to call now.
-    pub fn advance(&mut self, now: Moment, local: &mut Local, absent: Vec<NodeId>) -> Vec<GatewayId> {
+    /// Returns whom to call now: directly, and through the backups too.
+    pub fn advance(&mut self, now: Moment, local: &mut Local, absent: Vec<NodeId>) -> [Vec<GatewayId>; 2] {
         if absent != self.absent {
             (self.absent, self.calls, self.is_settled) = (absent, 0, false);
+            self.next_call = self.next_call.min(Some(now + BETWEEN_CALLS));
         }
         if self.absent.is_empty() || !self.has_quorum(local) || roll(local).next().is_none() {
             (self.next_call, self.calls) = (None, 0);
             self.missed.clear();
-            return Vec::new();
+            return Default::default();
         }
         if !local.is_due(now, *self.next_call.get_or_insert(now + BETWEEN_CALLS)) {
-            return Vec::new();
+            return Default::default();
         }
-        (self.next_call, self.is_settled) = (Some(now + BETWEEN_CALLS), false);
-        self.calls = self.calls.saturating_add(1);
-        local.wake_at(now + BETWEEN_CALLS);
+        (self.calls, self.is_settled) = (self.calls.saturating_add(1), false);
         let heard = std::mem::take(&mut self.heard);
         let quiet = BTreeSet::from_iter(roll(local).filter(|it| !heard.contains(it)).copied());
         quiet.iter().for_each(|it| *self.missed.entry(*it).or_default() += 1);
-        Vec::from_iter(quiet)
+        let has_doubts = quiet.iter().any(|it| self.missed[it] <= MOST_MISSED + 1);
+        let longest = (PAUSE_FOR_EACH * BTreeSet::from_iter(roll(local)).len() as u32).min(LONGEST_PAUSE);
+        let pause = if has_doubts { BETWEEN_CALLS } else { (BETWEEN_CALLS * self.calls).min(longest) };
+        local.wake_at(*self.next_call.insert(now + pause));
+        quiet.into_iter().partition(|it| self.missed[it] == 1).into()
     }
 
     fn has_quorum(&self, local: &Local) -> bool {

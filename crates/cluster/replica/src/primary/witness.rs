@@ -17,7 +17,9 @@ use crate::local::Local;
 use crate::membership::Membership;
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
-pub(super) const LAST_RETRY: Duration = Duration::from_millis(200);
+const LATER_RETRY: Duration = Duration::from_millis(200);
+/// Beyond that the pause is a quarter of the wait so far, up to this. Gateways that are only behind have thousands to answer.
+const LAST_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -112,7 +114,8 @@ impl Witnesses {
         if !local.is_due(now, request.next_try) {
             return None;
         }
-        request.next_try = now + (now - request.since).clamp(FIRST_RETRY, LAST_RETRY);
+        let waited = now - request.since;
+        request.next_try = now + waited.clamp(FIRST_RETRY, (waited / 4).clamp(LATER_RETRY, LAST_RETRY));
         local.wake_at(request.next_try);
         self.last_asked = local.reached;
         let is_retry = now > request.since;

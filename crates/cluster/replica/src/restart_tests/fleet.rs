@@ -76,6 +76,27 @@ fn a_reboot_after_the_loss_of_a_rack_needs_no_gateway_of_that_rack() {
 }
 
 #[test]
+fn a_long_repair_costs_the_gateways_few_calls_and_one_that_dies_meanwhile_is_still_dropped() {
+    // Answering ones are called by the roll. Dead ones are also asked in vain to record that the voter is away.
+    for (are_dead, most_each) in [(false, 20), (true, 110)] {
+        let mut group = in_a_fleet(3);
+        let spares = group.witnesses();
+        group.dead_gateways = if are_dead { spares.clone() } else { Vec::new() };
+        group.cut_power(2);
+        group.work(10);
+        group.wait(10 * SECOND);
+        group.messages_to_gateways = 0;
+        group.wait(30 * SECOND);
+        let each = group.messages_to_gateways / spares.len();
+        assert!(each <= most_each, "each got {each} messages in 30 s");
+
+        group.dead_gateways = vec![spares[0]];
+        group.wait(6 * SECOND);
+        assert_eq!(group.witnesses(), spares[1..]);
+    }
+}
+
+#[test]
 fn a_group_that_hears_none_of_its_witnesses_drops_none() {
     let mut group = in_a_fleet(3);
     let spares = group.witnesses();

@@ -41,6 +41,7 @@ struct Group {
     fleet: Vec<GatewayId>,
     dead_gateways: Vec<GatewayId>,
     spoken_to: BTreeSet<GatewayId>,
+    messages_to_gateways: usize,
     /// What it answers questions with instead.
     lie: Option<Record>,
     /// The disk that ends no sync.
@@ -207,6 +208,7 @@ impl Group {
                         Action::Promote { start, .. } => self.starts_of_program.push(start),
                         Action::ToGateway { to, message } => {
                             self.spoken_to.insert(to);
+                            self.messages_to_gateways += 1;
                             let living = Some(to)
                                 .filter(|it| self.fleet.contains(it) && !self.dead_gateways.contains(it));
                             self.told = self.told.max(message.committed);
