@@ -45,7 +45,7 @@ since each makes 13 kB of garbage. The longest cut in 2,000 took 28 ms until it 
 
 ## On a quiet machine
 
-[Three runs there](../../docs/reference/performance.md#heavy-programs) shipped nearly all that the link allows, at 40 to 53 µs of CPU a page. Java with 300 MB at 10,000 requests a second had p99 of 104, 93 and 157 ms, and its collections took 34 to 89.
+[Three runs there](../runs/figures-before-0.4.md#heavy-programs) shipped nearly all that the link allows, at 40 to 53 µs of CPU a page. Java with 300 MB at 10,000 requests a second had p99 of 104, 93 and 157 ms, and its collections took 34 to 89.
 They took turns with 7ba0775, and not with the build from just before these changes, so they don't say how much is due to those.
 
 Three programs that nothing here was tuned for ran once each on the busy machine, for 6 s, with 300 MB at 10,000 requests a second. Go had p99 of 29 ms, Node 43 and Redis 26, and a crash cost them 157 to 184 ms.

@@ -45,6 +45,8 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [The baseline](baseline.md)
 - [What the fixes since e60a440 cost](cost-of-the-fixes.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [Figures from bf39552 to 441d8a6d](figures-before-0.4.md)
+- [Release 0.4 beside 0.3](figures-of-0.4.md)
 - [Where a failover's time goes on a full machine](stall-timelines.md)
 - [What is left of a failover's stall](stalls-at-peak.md)
 - [The stalls of over 3 s that the first release was known to have](stalls-seen.md)

@@ -5,7 +5,7 @@ Area: Many machines
 - **The smallest cluster for that.** A rack must be several machines and an eighth of the fleet: 40 servers of 8 cores. A clients' machine carries ten services, so there are 20 of those.
 - **Result.** No cascade: three services failed over from machines that lived, and the median service's p99 rose from about 50 ms to 106 for five seconds. No answer of 213 million was wrong, and no client was reset. Waits and bystanders **miss.**
 
-This is one run of 4ffb9441. [Performance](../../docs/reference/performance.md#a-rack-of-five) has its table. The clients' machines had 6 cores. Natively the same servers had waits of up to 10.6 s.
+This is one run of 4ffb9441. [Another entry](figures-before-0.4.md#a-rack-of-five) has its table. The clients' machines had 6 cores. Natively the same servers had waits of up to 10.6 s.
 
 | Phase | Half, 90% and the last, s | The limit |
 |---|---|---|

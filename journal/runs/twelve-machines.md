@@ -34,7 +34,7 @@ No answer was wrong and no client was reset, in 17 and 63 million. One server's 
 ## Three sets, at 4ffb9441
 
 That build has [trials of heirs](../decisions/room-by-trials.md), the new rule for balance, and quicker repairs. Three sets of twelve machines ran at once, each with native, 0.3, native again and the new build in turn. Their cores were slower than the first's (Zen 3).
-[Performance](../../docs/reference/performance.md#eight-servers) has the figures, and [where the time goes](where-the-time-goes.md#on-separate-machines-at-4ffb9441) the breakdown.
+[Another entry](figures-before-0.4.md#eight-servers) has the figures, and [where the time goes](where-the-time-goes.md#on-separate-machines-at-4ffb9441) the breakdown.
 
 - **No primary failed over in three times 300 s,** and there were 48, 19 and 4 handovers. The hosts withheld less than in the first turns, so not all of that is the build's. No change's own gain was measured.
 - **No client gave up,** in 190 million answers. Under 0.3 they did 183, 159,000 and 962,000 times, and without Understudy up to 174,000 times in 25 s: a native server can't leave a starved machine.

@@ -12,7 +12,7 @@ The second section has its newest runs. All later ones are of d4bf28e, and so is
 ## On separate machines, at 4ffb9441
 
 `scripts/fleet report` prints all of this. **The full size, 300 machines at their peak, was not run:** it would take about 5,000 cores. These are three sets of 8 servers with 40 services, and one of 40 with 200.
-Each server is a virtual machine of 8 cores with five primaries and ten backups, under 20,000 requests a second. [Performance](../../docs/reference/performance.md#on-separate-machines) describes them, and compares release 0.3.
+Each server is a virtual machine of 8 cores with five primaries and ten backups, under 20,000 requests a second. [Another entry](figures-before-0.4.md#on-separate-machines) describes them, and compares release 0.3.
 
 | | 8 servers, three sets | 40 servers | The limit | Over it |
 |---|---|---|---|---|
@@ -68,7 +68,7 @@ Requests mostly wait for two round trips and a round, beside idle cores. The har
 
 `bench machine --test steady,crash,drain --impatient`, on a virtual machine with 32 cores of an AMD EPYC, under Linux 6.18. The cluster had eight cores, the clients eight, and the drain's spare node four.
 The builds took turns, the old one first, each with its committed profile, and both under ea8ac5b's benchmark. The shares are differences of `/proc/stat` and the device's counters, over 60 s inside each steady run of 90 s.
-Only the drain ran beside other work: `bench uneven`, on other cores and the same disk. [Performance](../../docs/reference/performance.md#a-slow-machine-and-sixteen-services) has its figures, and those of sixteen services.
+Only the drain ran beside other work: `bench uneven`, on other cores and the same disk. [Another entry](figures-before-0.4.md#a-slow-machine-and-sixteen-services) has its figures, and those of sixteen services.
 
 | | ea8ac5b | 2f1c1fe | The limit † | ea8ac5b's median over it |
 |---|---|---|---|---|
