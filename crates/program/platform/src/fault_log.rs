@@ -165,9 +165,14 @@ impl Drop for FaultLog {
 mod tests {
     use super::*;
 
-    /// Large enough for the allocator to map it afresh.
+    /// Large enough for the allocator to map it afresh. As in a sandbox, each page faults by itself, even on a host
+    /// that would give several at once.
     fn untouched_memory() -> Vec<u8> {
-        vec![0; 64 << 20]
+        let mut memory = vec![0u8; 64 << 20];
+        let start = memory.as_mut_ptr().map_addr(|it| it.next_multiple_of(PAGE as usize));
+        // SAFETY: the range is in `memory`, and the advice changes no byte. A host without huge pages refuses it.
+        _ = unsafe { rustix::mm::madvise(start.cast(), 63 << 20, rustix::mm::Advice::LinuxNoHugepage) };
+        memory
     }
 
     #[test]
