@@ -44,7 +44,6 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [Copies for slow gateways bred further copies](storm-of-copies.md)
 - [Questions kept the gateways' queues full](storm-of-questions.md)
 - [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](stragglers.md)
-- [A thawed gateway's requests cost another gateway's last request](thaw-ahead-of-a-last-request.md)
 - [A timer that was set just after the last epoch started over at a move](timer-starts-over.md)
 - [Writes all over a sparse mapped file take seconds, every time](too-many-windows.md)
 - [A primary without a majority used up its packets' tries](tries-spent-without-a-lease.md)
@@ -409,6 +408,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An earlier connection's last ACK took another machine's route](stolen-route.md)
 - [`TCP_USER_TIMEOUT` did not drop a peer that never reads](stuck-reader-outlasts-user-timeout.md)
 - [Clients that don't read shrink every send buffer](stuck-readers.md)
+- [A thawed gateway's requests cost another gateway's last request](thaw-ahead-of-a-last-request.md)
 - [A machine with a client's address got its bytes, and ended its connection](twin-ends-a-connection.md)
 - [Two machines with one address got each other's datagrams](twin-gets-datagrams.md)
 - [A gateway that was out of touch took clients to a program that had been replaced](unaware-gateway.md)

@@ -87,10 +87,3 @@ The simulator's figures are by the stricter check, with all earlier rows' change
 | Two crashes and two handovers, with 60 ms added from one of two gateways. One run | 105 of 2,400 | 0 |
 
 The simulator's first row's four changes were not measured apart. Each has a unit test in `ingress`. The cost in CPU of the gateways' closer looks was not measured.
-
-## Beside a gateway that thaws
-
-- **Showed.** Seed 14094 of `old-bytes`, one of 5,000, lost a last request that came through a sound gateway. Another gateway was frozen, and thawed just after a failover.
-- **Cause.** A frozen gateway's backlog waited only for last requests with sure dates. The sound gateway's path had grown to 80 ms, and the new primary had yet to confirm that, so its dates were 160 ms wide. The backlog went first, and moved the horizon by over a second.
-- **Fix.** A replay is sorted in three grades: sure, wide, and in doubt. Each waits for the last requests of the better grades. The horizon alone guards confirmed writes, and is unchanged.
-- **Test.** `a_last_request_whose_path_has_just_grown_*`, in `ingress`. Its first two drafts passed without the fix: a far gateway with a known path has dates of only half a round trip.

@@ -5,4 +5,17 @@ Area: TCP and gateways
 - **Found by** the simulator.
 - **Cause,** as traced in a like seed, 691. One gateway was frozen, and the primary lost power. A request and its reset came through the sound gateway, and waited in the new primary's queue for 0.3 s.
   The other gateway thawed meanwhile. Its requests took their turn by the earliest that they could have come, and so went first. Though stale, they moved the horizon to the latest, which made the waiting request stale too.
-- **Open.** No write was undone, and the request had not been acknowledged. A stale request must move the horizon, since it goes in later without another judgement. To let exactly dated input go ahead of doubtful input was not tried.
+  A frozen gateway's backlog waited only for last requests with sure dates. In 14094 the sound gateway's path had grown to 80 ms, and the new primary had yet to confirm that, so its dates were 160 ms wide.
+- **Fix.** A replay is sorted in three grades: sure, wide, and in doubt. Each waits for the last requests of the better grades. The horizon alone guards confirmed writes, and is unchanged.
+- **Test.** `a_last_request_whose_path_has_just_grown_*`, in `ingress`. Its first two drafts passed without the fix: a far gateway with a known path has dates of only half a round trip.
+
+## A reset ahead of its own bytes
+
+- **Showed.** Seed 20911, one of the next 15,000.
+- **Cause.** A reset goes just ahead of a later SYN, which may want its port. A paused backup passed on an old copy of the connection's own SYN, and that drew the reset ahead of the request.
+- **Fix.** A SYN that is older than the reset draws nothing. Test: `a_reset_goes_ahead_of_the_next_connections_syn_*`.
+
+## Open
+
+Seed 40222, one of the next 10,000, loses a request whose own gateway is 80 ms away, and freezes for 1.6 s just that long after it came, during a failover.
+It looks like the limit of a frozen gateway that [the fault model](../../docs/reference/fault-model.md#what-cant-be-told-from-health) states, but was not traced to the end. The simulator's check is unchanged, and stops at it.

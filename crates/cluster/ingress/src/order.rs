@@ -95,6 +95,8 @@ fn keep_each_connections_order<C>(entries: &mut [Entry<C>]) {
         let Some(headers) = entry.headers().copied() else { continue };
         let (any, syn) = later.entry(headers.inbound_flow()).or_insert((-LONG_AGO, -LONG_AGO));
         entry.turn = match headers.tcp {
+            // An older SYN is a late copy of its own connection's, and must not draw it ahead of that one's bytes.
+            Some(segment) if segment.reset && *syn < entry.turn - TICK => -LONG_AGO,
             Some(segment) if segment.reset => *syn,
             _ if !headers.matters() => *any,
             _ => entry.turn,

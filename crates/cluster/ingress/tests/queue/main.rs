@@ -16,9 +16,10 @@ use wire::GatewayId;
 use wire::traffic::OutboundBody;
 
 const MS: Duration = Duration::from_millis(1);
-/// As a packet's name, these stand for a reset and for a bare ACK.
+/// As a packet's name, these stand for a reset, a bare ACK and a SYN.
 const RESET: char = '!';
 const ACK: char = '.';
+const SYN: char = '^';
 
 #[derive(Clone, Default)]
 struct Records(BTreeMap<RecordKey, Vec<u8>>);
@@ -45,7 +46,7 @@ fn gateway(index: usize) -> GatewayId {
 
 /// A segment from that port, whose one byte is its name. Port 0 sends a datagram instead.
 fn packet(port: u8, name: char) -> Bytes {
-    let data = if [RESET, ACK].contains(&name) { &[][..] } else { &[name as u8][..] };
+    let data = if [RESET, ACK, SYN].contains(&name) { &[][..] } else { &[name as u8][..] };
     let (protocol, header) = match port {
         0 => (17, vec![0, 9, 0, 80, 0, 9, 0, 0]),
         _ => (
@@ -64,7 +65,11 @@ fn packet(port: u8, name: char) -> Bytes {
                 0,
                 1,
                 0x50,
-                if name == RESET { 0x14 } else { 0x10 },
+                match name {
+                    RESET => 0x14,
+                    SYN => 0x02,
+                    _ => 0x10,
+                },
                 0,
                 0,
                 0,
@@ -82,6 +87,7 @@ fn packet(port: u8, name: char) -> Bytes {
 fn name_of(packet: &[u8]) -> char {
     match packet {
         [.., 0x14, _, _, _, _, _, _] if packet.len() == 40 => RESET,
+        [.., 0x02, _, _, _, _, _, _] if packet.len() == 40 => SYN,
         _ if packet.len() == 40 => ACK,
         _ => packet[packet.len() - 1].into(),
     }

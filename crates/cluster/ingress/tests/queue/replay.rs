@@ -91,6 +91,19 @@ fn a_last_request_whose_path_has_just_grown_goes_ahead_of_a_frozen_gateways_back
 }
 
 #[test]
+fn a_reset_goes_ahead_of_the_next_connections_syn_but_not_of_its_own_bytes_for_a_late_copy_of_its_own() {
+    for (age_of_syn, expected) in [(480, "a!^"), (530, "^a!")] {
+        let mut bench = after_a_hold();
+        for (name, age) in [('a', 505), (RESET, 500), (SYN, age_of_syn)] {
+            bench.bring(0, (1, name), repeat(age));
+        }
+        bench.finish_replay();
+        bench.wait(100);
+        assert_eq!(bench.take(), expected);
+    }
+}
+
+#[test]
 fn a_frozen_gateways_last_requests_go_in_their_order_and_behind_only_those_that_they_would_overtake() {
     for (age, expected) in [(350, "abcd"), (800, "dABC"), (1150, "dabc")] {
         let mut bench = after_a_hold();
