@@ -68,3 +68,32 @@ Of ten parts of 1,000, begun 4 s apart, eight succeeded. The two others did when
 
 **The question.** [The questions that fed the jam](../bugs/storm-of-questions.md) are bounded, `apply` places in parts, and passing loss no longer deposes a primary. Does the fleet now outlive a lost rack and a drain?
 One machine holds 160 loaded services at most, and so shows neither the cores that those questions took, nor failovers for links. The run gets 100 servers of 7 cores, three machines for etcd, and ten for clients.
+
+It ran once, on a `quick` build of the two commits that end at 7342fc0c, before their last rebase, with the same load. **The fleet did not jam, but the promise of 3 s failed.** It took 171 core-hours.
+Hosts withheld 15% of the servers' time. Sixteen servers lost 30 to 56%, and two clients' machines up to 58%.
+
+**One `apply` placed all 10,000.** They were there within about two minutes, and 9,971 protected after about four. Of the decisions that we looked at, the longest took 1.4 s. Each control daemon had lost its member of etcd once by then, and we don't know why.
+The controller logged 21,000 fresh starts of services, some of them in decisions that it made again, and twice let none go live for over half a minute. Three services were still starting, and got no load.
+
+**With no load,** 47 services a second failed over for their links just after the start, and 67 were handed over. So the rule that loss must last has not ended that.
+
+**130 nodes were lost** at once, with the controller and a member of etcd, 45 s into a load of 90. No answer of 1.4 million was wrong, no client was reset, and every request was answered.
+
+| The longest wait of each service, ms | Services | Median | 9 in 10 | 99 in 100 | Worst | Over 3 s |
+|---|---|---|---|---|---|---|
+| in the 19 s before the loss | 9,997 | 37 | 747 | 3,197 | 8,034 | 136 |
+| from the loss on | 9,997 | 114 | 1,485 | 44,300 | 107,036 | 704 |
+| the same, without those that began on the sixteen servers, or had the most robbed gateway | 5,580 | 67 | 582 | 1,745 | 5,247 | 8 |
+| of those, the ones that lost their primary | 699 | 77 | 1,038 | 2,871 | 4,835 | 5 |
+
+Those groups were chosen afterwards. With one request a second, many clients miss their service's failover.
+
+- **66 services waited over a minute.** Each had one replica in the lost rack, and another on the one server that lost 56% of its time. They answered again only after the load had ended, so that machine's collapse did last as long as the load.
+- **One gateway's host withheld 58%,** and over half of its clients waited over 3 s, and one in ten 41 s. The clients had no other gateway. Those of eight others had medians of 0.1 s.
+- The gateways sent 6 MB/s before the loss, and 9.5 after it. The median server kept 28% of its cores idle, where it had had 52%. No tunnel dropped more than four packets.
+- Of the last 20,000 events, which cover the 100 s from 4 s after the loss, 96 were failovers for links, and 5,855 handovers, a third of them for cores. `status` called 9,992 protected two minutes after the loss.
+
+**60 nodes were then drained** under the same load, within about 90 s. **We lost the clients' records:** they were too large for one fetch from all machines, and we gave the machines back before reading its answer.
+All ten loads reported violations. We can't say that those were only stalls, so the drain shows nothing about answers, resets or waits.
+
+**Open.** Waits on robbed machines, failovers for links at rest, the fresh starts during a large `apply`, and the drain's figures.
