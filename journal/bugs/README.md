@@ -72,6 +72,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`run` can pick the address of a service that the control plane has not heard of](address-of-an-unheard-service.md)
 - [`apply` deleted a service that was being imported, or had been since it looked](apply-deletes-an-import.md)
 - [`apply` restarted services whose files only had new times](apply-restarts-for-times.md)
+- [Two faults in a row stopped a service's points for minutes](archive-rests-after-faults.md)
 - [One backup with a clock that was ahead hid all later ones from `restore --at`](backup-from-the-future.md)
 - [A backup that was taken during a restart restored a service that stayed down](backup-of-a-dying-program.md)
 - [Commands that misled, did nothing, or waited in vain](commands-that-mislead.md)

@@ -15,6 +15,7 @@ use model::{NodeId, ServiceId, ServiceName};
 use tokio::sync::oneshot;
 use wire::witness::Position;
 
+use crate::breaks::Breaks;
 use crate::entry::{Entry, REACH};
 use crate::history::{Arrival, History, IS_TAKEN, Label, names_in};
 use crate::shared::{Shared, lock};
@@ -25,8 +26,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// After so long, another backup is asked. One that makes a digest first reads the whole state.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 const TIME_FOR_A_DIGEST: Duration = Duration::from_secs(60);
-/// If points keep breaking off, the backups are left alone for so many times as long as the last was sending.
-const REST: u32 = 4;
 /// A point is checked against its digest at least this often. Each check reads all that the point stands on.
 const CHECK_EVERY: Duration = Duration::from_secs(3600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(20);
@@ -100,7 +99,7 @@ impl Keepers {
             history: history.clone(),
             progress: Arc::clone(&progress),
             backup: None,
-            has_broken_off: false,
+            breaks: Breaks::default(),
             next_point: Instant::now(),
             next_check: Instant::now(),
             check: None,
@@ -152,7 +151,7 @@ struct Keeper {
     progress: Arc<Mutex<Progress>>,
     /// The one that sent the last point.
     backup: Option<NodeId>,
-    has_broken_off: bool,
+    breaks: Breaks,
     next_point: Instant,
     next_check: Instant,
     check: Option<JoinHandle<Result<()>>>,
@@ -282,14 +281,10 @@ impl Keeper {
             history.add((point, tip.as_ref()), Arrival { time, lag, particulars }, fetch)
         };
         let (entry, label) = receive().inspect_err(|_| {
-            let rest = if std::mem::replace(&mut self.has_broken_off, true) {
-                REST * opened.elapsed()
-            } else {
-                Duration::ZERO
-            };
+            let rest = self.breaks.rest_after(witnessed.term, backup, opened.elapsed());
             self.next_point = Instant::now() + rest.max(LOOK_EVERY);
         })?;
-        self.has_broken_off = false;
+        self.breaks = Breaks::default();
         (self.backup, self.next_point) = (Some(backup), asked + POINT_EVERY);
         lock(&self.progress).open.insert(service.id);
         if label.digest.is_some() {

@@ -21,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod api;
+mod breaks;
 mod clock;
 mod duties;
 mod entry;
