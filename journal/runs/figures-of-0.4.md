@@ -28,3 +28,23 @@ The wait of 405 ms in the first run was not traced either.
 **The disks.** 0.4's bytes rise with the number of flushes, and so are highest on the calmest host. They include some of the fill's checkpoints, which are no lasting wear.
 
 **A flaw in the benchmark.** For 0.4's first drain it printed an infinite p99 "after the stall". It does so when no request was due after a service's longest wait, so that wait probably came at the load's very end.
+
+## Sixteen services, a slow machine and a power cut
+
+[These](../../docs/reference/performance.md#sixteen-services-a-slow-machine-and-a-power-cut) are of 9851f4b0 with the profile of f66290dd, since there was no time to renew it. Each turn ran the three tests one after another.
+
+| | 9851f4b0 | 2f1c1fe4 |
+|---|---|---|
+| Sixteen services: p50 of all, ms | 66, 377, 71 | 24, 35, 343 |
+| The longest wait, s | 1.9, 29.7, 1.9 | 1.4, 1.9, 7.3 |
+| Cores a service, of the 0.5 that there are | 0.49, 0.49, 0.46 | 0.48, 0.48, 0.49 |
+| The nodes write, MB/s | 506, 357, 577 | 394, 628, 598 |
+| The fill, s | 13, 22, 9 | 60, 10, 17 |
+| The slow machine: changes of primary, where two would do | 4, 2, 2 | 2, 4, 6 |
+| The power cut: CPU for loading, s | 11.3, 8.8, 7.6 | 15.8, 16.5, 14.6 |
+
+**The sixteen are worse than in 0.3:** in the two calmer runs of each, p50 and p99 of all are about twice as high. At 441d8a6d the worst p99 was [275 to 839 ms](figures-before-0.4.md#a-slow-machine-and-sixteen-services).
+The log's double, which has come back since, and the stale profile may each have a part. Neither was measured by itself.
+
+0.3's first run of sixteen reached its limit of 135 s after it had printed its checked figures. Its cluster may still have been ending when the slow machine's test began.
+The slow machine's script allows 0.75 s, and failed in one run of 0.4 and all three of 0.3. The power cut's allows 3.5 s, and failed in two and in three.
