@@ -6,6 +6,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 
 A title tells of what first showed. [That page](../../docs/reference/known-issues.md) says what is left.
 
+- [Two faults in a row stopped a service's points for minutes](archive-rests-after-faults.md)
 - [After a power cut, a busy service needs over 3 s for what has piled up](backlog-after-outage.md)
 - [Clients wait for a primary that has no core, or works without end](busy-replica-is-kept.md)
 - [A service's own calls went for ever to a gateway that had lost its link](calls-through-a-withdrawn-gateway.md)
@@ -29,6 +30,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [After failures on every machine, clients wait for the next try](long-back-off.md)
 - [A little loss on a long path stalls a busy service](long-lossy-path.md)
 - [One overheard question let anyone speak for a gateway for good](overheard-check.md)
+- [An overloaded server's threads let aborted writes undo newer ones](overloaded-threads.md)
 - [A passing shortage of memory cost a service its state](passing-shortage.md)
 - [Passwords were printed, and lay in etcd in the clear](passwords-in-the-clear.md)
 - [Without etcd and one node, quiet services' calls failed or stalled](quiet-chain.md)
@@ -72,7 +74,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`run` can pick the address of a service that the control plane has not heard of](address-of-an-unheard-service.md)
 - [`apply` deleted a service that was being imported, or had been since it looked](apply-deletes-an-import.md)
 - [`apply` restarted services whose files only had new times](apply-restarts-for-times.md)
-- [Two faults in a row stopped a service's points for minutes](archive-rests-after-faults.md)
 - [One backup with a clock that was ahead hid all later ones from `restore --at`](backup-from-the-future.md)
 - [A backup that was taken during a restart restored a service that stayed down](backup-of-a-dying-program.md)
 - [Commands that misled, did nothing, or waited in vain](commands-that-mislead.md)

@@ -7,4 +7,6 @@ Area: Commands and control
 - **Fix.** Only a backup's second break in one term earns a rest (`archive/src/breaks.rs`).
 - **Weighed.** A cap of 5 s. A large base that keeps failing would then be sent most of the time.
 - **Test.** `faults_in_a_row_delay_no_point_*`, in `archive`.
-- **Left.** A link that breaks three points in a row still earns a rest.
+- **Checked** [with real daemons](../runs/checks-of-0.4-promises.md#the-last-check), by the same model. After two power cuts a fresh point took 37 s before the fix, and 3 s with it. After one it took 2 s. Each is one run.
+  In the first trial only the first failure was logged, so its cause is inferred from the faults' times. A wrong guess was that a dead backup is awaited for a digest's 60 s: the connection times out after about 10.
+- **Left.** A link that breaks three points in a row still earns a rest. By reading, two do if the same backup is picked again, which is by chance. In one run with two, a fresh point took 5 s.

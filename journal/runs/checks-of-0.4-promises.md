@@ -99,3 +99,71 @@ Both were ended for time, in mid-round.
 - **The Node.js store** had no listener for a socket's errors, so a client's reset ended it, as it does on Linux. The tests of `--impatient` use only the first two programs. It now outlives a reset (ab81c04c), and no test covers that.
 - **The forking store** gave its eight impatient connections no answer for 50 to 118 s, to the end of the round in the one that was traced. There, an older connection was served all along, and the patient ones waited up to 45 s to be accepted.
   Its primaries got 0.02 to 0.2 cores. Each reset costs a fork of Python, and a child that ends with a traceback, so it took fewer connections than came. Alone in a cluster, on six cores that were 87% busy, it was well within a second of a standstill of 8 s. It later proved to [happen beside idle cores too](../bugs/heavy-once-clients-give-up.md).
+
+## The last check
+
+Another model that wrote none of the code repeated the check at 4f13040d, with fresh seeds. "Dev" and "release" are that commit's builds.
+Four clusters at a time shared four cores, with their disks in memory, so stalls again prove little. "Busy" is those cores' share over the whole run. All 103 runs are listed.
+
+**Within a site, no run lost a confirmed update, reset a connection, or acknowledged anything early.** Three things were new:
+
+- A standby's copy grew 137 s old, which [is now mended](../bugs/archive-rests-after-faults.md).
+- Aborted writes undid confirmed ones in [an overloaded server with threads](../bugs/overloaded-threads.md), as they had in a forking one.
+- The stated limit of `restart` was out of date.
+
+| Run | Build, seeds | Busy | Result |
+|---|---|---|---|
+| The ten reproducers of the order of a replay | dev, 8102 to 8107 | 76 to 99% | passed |
+| The same | release, 8122 to 8127 | 46 to 77% | passed |
+| 29 other reproducers: old and damaged disks, rallies, restarts beside a dead machine, aborts, gateways, twins | release | 31 to 93% | passed |
+| Crossing votes | release | 95% | 1.2 s at most |
+| The 15 small scenarios | 10 dev and 5 release, 8109 | 44 to 95% | 14 held. With no gateway, **7.2 s** |
+| Ledgers: calls, nodes that return, maintenance | dev, 8108, 8110, 8111 | 88 to 90% | 2.8, 1.3, 2.7 s. Each of 15 falsified records drew its finding |
+| Ledgers: rollouts, restores, five replicas, guards | release, 8132 to 8135 | 65 to 96% | 0.3, 1.2, 2.6, 1.5 s |
+| The upgrade from 0.3 | dev, 8101 | 95% | **9.2 s** for Redis, and **5.3 s** for a ledger |
+| The same | release, 8130 | 95% | 2.0 s |
+| Two sites | dev, 8104 | 93% | **9.5 s** after a power cut. **The takeover lost 137 s** of one service, and said so |
+| The same | release, 8129 | 95% | **7.8 s** after a power cut. The takeover lost 5.7 s |
+
+The full-sized scenarios first ran beside three other clusters. To tell crowding from bugs, five then ran with other seeds, alone or as the others ended. All are release builds, but for the first.
+
+| Scenario | Crowded: seed, busy | Longest wait | With room: seed, busy in the median | Longest wait |
+|---|---|---|---|---|
+| Threads, with impatient clients | 8112, 98% | **8.4 s; 67 writes undone** | 8146, 49% | 1.4 s |
+| Redis, the same | 8112, 71% | **3.04 s** | | |
+| Forks, the same | 8143, 95% | **26 s; 38 writes undone** | 8147, 33% | 1.5 s |
+| Crashes | 8142, 92% | **3.6 s** | 8147, 77% | 0.4 s |
+| Drains | 8142, 93% | **3.1 s** | 8147, 78% | 0.2 s |
+| A power cut of two | 8142, 84% | **9.5 s** | 8147, 56% | 2.8 s |
+| A power cut of three | 8142, 71% | **8.3 s** | | |
+
+The forking server was overloaded before its first fault, with 0.06 cores. Of its 30 recorded old writes, 24 had been acknowledged before the newer one was sent. The other stalls were not traced.
+**Not run:** real disks, 2 GB, the campaign, and the other full-sized scenarios.
+
+### The last commits, by reading
+
+None was found to lose an update, give a wrong answer or reset a connection.
+
+| Commits | What was found |
+|---|---|
+| 1f3d2d25, 4f13040d: a replay's order | They change only turns. The horizon still judges each segment as it goes in |
+| c29f59df: questions | No lease or fence has changed. `the_more_services_are_late_*` now has a living service beside the dead ones, and a new test has the case without |
+| 7342fc0c: roll calls | An absence goes on record as soon as before. A dead witness is dropped later, but two pages still said 2 s, and are corrected |
+| fa8546c1, ac455216: admission in parts | Each part is checked again as it is written. A repeat finds only its own command's services. A late refusal leaves the earlier parts placed, and says so |
+| 4642f841: a stale backlog | It drops only SYNs |
+| 42d4ca6e: clients that give up | One abandoned request in every other second exempts a true heavy writer. That is now a known issue |
+| 18559388: rehearsed files | An update brings them again, and neither the latest spec's files nor those just offered are deleted |
+| bbe13472: temporary folders | No user of one calls `exec` |
+| fc3ca369, 6696d35c: two tests | Each keeps all of its assertions. A sandbox does refuse huge pages |
+
+Some of that was then tried. Six runs of overloaded servers are [in that bug's file](../bugs/overloaded-threads.md).
+
+| Trial | Build, seed, busy | Result |
+|---|---|---|
+| A refused update's file comes again, with nodes that free files in 1 s, and crashes, power cuts and undos | dev, 8140, 84% | All ten updates were right. Four came after every copy had gone |
+| One machine is long dead, one of eight gateways dies, and a second machine reboots 2.3 s later | dev, 8141, 83% | **Two of four held,** until the dead machines returned |
+| The same after 4 s | release, 8145, 51% | All four served |
+| The same with two gateways, after 2.3 s | release, 8144, 57% | All four served |
+| One and two power cuts, each as a standby's point is on its way | release, 52% and 96% | A fresh point came 2 and **37 s** after `protected`. An earlier start failed to set itself up, by the script's fault |
+| The two power cuts, with the fix | dev of 808bcc1c, 71% | 3 s |
+| Two cuts of the link instead | the same | 5 s |
