@@ -191,11 +191,15 @@ fn ask_to_admit(
     is_import: bool,
     command: CommandId,
 ) -> Result<Vec<Service>, Failure> {
-    cluster.as_operator(async |_| {
-        let specs = [(SpecDigest::of(spec), spec.clone())].into();
-        let admission = Admission { specs, services, is_import, command, ..Admission::default() };
-        Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await)
-    })
+    let specs = [(SpecDigest::of(spec), spec.clone())].into();
+    let admission = Admission { specs, services, is_import, command, ..Admission::default() };
+    let ask = || {
+        cluster.as_operator(async |_| {
+            Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await)
+        })
+    };
+    // As the command does, if the daemon has just lost its member of etcd.
+    await_value(ask, |answer| !matches!(answer, Err(Failure::Unavailable(_))))
 }
 
 #[test]
