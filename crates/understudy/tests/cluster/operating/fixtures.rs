@@ -29,7 +29,7 @@ use crate::harness::await_value;
 const PATIENCE: Duration = Duration::from_secs(60);
 const CHANGED: &str = "a format has changed: see `make fixtures`";
 /// A later version may still change. Raise this when one is released, and run `make fixtures`.
-const NEWEST_RELEASED: StateVersion = StateVersion(3);
+const NEWEST_RELEASED: StateVersion = StateVersion(4);
 const META: &[u8] = b"a ballot";
 
 fn fixture(name: impl AsRef<Path>) -> PathBuf {
