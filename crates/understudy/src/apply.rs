@@ -155,7 +155,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let (started, unchanged) = (launches.len() - failures.len(), unchanged.len());
         let updated =
             if outdated.is_empty() { String::new() } else { format!("{} updated, ", outdated.len()) };
-        println!("{started} started, {updated}{unchanged} unchanged");
+        say!("{started} started, {updated}{unchanged} unchanged");
         if let Some((name, error)) = failures.first() {
             let place = place_of(name.as_str()).unwrap_or_default();
             bail!("{} failed. The first was {place}: {error:#}", failures.len())
@@ -327,12 +327,12 @@ async fn show(
         return print_json(&Vec::from_iter(effects.into_iter().map(object)));
     }
     for (name, (_, effect), lines) in effects {
-        println!("{name} {effect}");
-        lines.iter().for_each(|line| println!("  {line}"));
+        say!("{name} {effect}");
+        lines.iter().for_each(|line| say!("  {line}"));
     }
     let restarts = plan.outdated.iter().filter(|it| it.restarts(fleet)).count();
     let [new, updated, unchanged] = [plan.launches.len(), plan.outdated.len(), plan.unchanged.len()];
-    println!("{new} to start, {updated} to update ({restarts} with a restart), {unchanged} unchanged");
+    say!("{new} to start, {updated} to update ({restarts} with a restart), {unchanged} unchanged");
     Ok(())
 }
 

@@ -1,7 +1,6 @@
 //! `understudy backup`
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -22,13 +21,6 @@ use wire::{NodeId, ServiceName};
 use crate::lineage;
 use crate::operator::with_cluster;
 use crate::retention::superfluous;
-
-/// Backups go on though nobody reads the output any more, or its disk is full.
-macro_rules! say {
-    ($($arguments:tt)*) => {
-        drop(writeln!($($arguments)*))
-    };
-}
 
 /// For so long after a service's first failure, it is tried again. That outlasts a failover.
 const RETRY_FOR: Duration = Duration::from_secs(15);
@@ -95,7 +87,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             // The credentials may have been renewed since the last round.
             let outcome = async { Round::make(&Cluster::open(home)?, vault?, &arguments).await }.await;
             let Some(every) = arguments.every else { return outcome };
-            outcome.unwrap_or_else(|error| say!(io::stderr(), "understudy: {error:#}"));
+            outcome.unwrap_or_else(|error| tell!("understudy: {error:#}"));
             sleep(every.saturating_sub(began.elapsed())).await;
             // A folder that has vanished was most likely a mount, and must not be made anew on the disk beneath.
             vault = Vault::open(&arguments.to, key.as_ref());
@@ -121,7 +113,7 @@ impl Round<'_> {
             round.note_removals(&names).await?;
         }
         if names.is_empty() {
-            say!(io::stdout(), "There is no service to back up.");
+            say!("There is no service to back up.");
         }
         let saves =
             stream::iter(&names).map(|name| round.save(*name)).buffer_unordered(arguments.parallel.get());
@@ -132,8 +124,7 @@ impl Round<'_> {
         if swept.transpose().context("the backups are made, but the room of older ones is not freed")?
             == Some(false)
         {
-            say!(
-                io::stderr(),
+            tell!(
                 "note: another command is using the folder, so the next backup frees the room of older ones"
             );
         }
@@ -153,10 +144,9 @@ impl Round<'_> {
             }
         };
         let (time, size, stored) = (Time::from(dated), ByteSize(size), ByteSize(stored));
-        say!(io::stdout(), "{name} is backed up as of {time} ({size} from {node}, {stored} stored)");
+        say!("{name} is backed up as of {time} ({size} from {node}, {stored} stored)");
         if saved > dated + USUAL_SKEW {
-            say!(
-                io::stderr(),
+            tell!(
                 "warning: an earlier backup of {name} is dated {}: one of the two clocks is wrong",
                 Time::from(saved)
             );
@@ -165,7 +155,7 @@ impl Round<'_> {
         if let Err(error) =
             self.cluster.note_backup(name, LastBackup { time, every: self.arguments.every }).await
         {
-            say!(io::stderr(), "warning: the metrics won't show this backup of {name}: {error:#}");
+            tell!("warning: the metrics won't show this backup of {name}: {error:#}");
         }
         Ok(())
     }
@@ -221,6 +211,6 @@ pub fn fail_for(mut failures: Vec<anyhow::Error>, among: usize, done: &str) -> R
     if failures.len() <= 1 {
         return failures.pop().map_or(Ok(()), Err);
     }
-    failures.iter().for_each(|error| say!(io::stderr(), "understudy: {error:#}"));
+    failures.iter().for_each(|error| tell!("understudy: {error:#}"));
     bail!("{} of {among} services are not {done}", failures.len())
 }

@@ -46,9 +46,7 @@ impl Choice<'_> {
             let removal = vault.removal_after(name, latest.id, time)?.map(Time::from);
             match removal.filter(|it| self.is_all && self.is_early_enough(*it)) {
                 Some(removal) => {
-                    eprintln!(
-                        "note: {name} is left out unless you name it, since it was removed by {removal}"
-                    )
+                    tell!("note: {name} is left out unless you name it, since it was removed by {removal}")
                 }
                 None => _ = chosen.insert(name, (time, latest)),
             }
@@ -94,7 +92,7 @@ impl Choice<'_> {
                 None => ("by that cluster", "none names it".to_owned()),
             };
             ensure!(self.is_all, "{folder} has no backup of {name} {which}: {why}, as --list shows");
-            eprintln!("note: {name} is left out, since {folder} has no backup of it {which}: {why}");
+            tell!("note: {name} is left out, since {folder} has no backup of it {which}: {why}");
             return Ok(None);
         };
         let latest = match find(time) {
@@ -139,9 +137,7 @@ impl Choice<'_> {
                 self.is_all,
                 "nothing is restored, since {name} and {later} both have {address}: name only one"
             );
-            eprintln!(
-                "note: {name} is left out, since {later} has its address, {address}, in a later backup"
-            );
+            tell!("note: {name} is left out, since {later} has its address, {address}, in a later backup");
             chosen.remove(&name);
         }
         Ok(())

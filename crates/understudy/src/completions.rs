@@ -1,6 +1,5 @@
 //! `understudy completions` and the manual pages, which are both made from the commands' own help.
 
-use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ pub fn print_script(shell: Shell) -> Result<()> {
     let (shells, mut script) = (Shells::builtins(), Vec::new());
     let shell = shells.completer(&shell.to_string()).context("that shell is not supported")?;
     shell.write_registration(VARIABLE, "understudy", "understudy", "understudy", &mut script)?;
-    Ok(std::io::stdout().write_all(&script)?)
+    crate::output::show(script)
 }
 
 /// Exits if a shell was asking.

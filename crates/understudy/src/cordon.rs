@@ -11,7 +11,7 @@ pub fn main(home: &Home, machines: Machines) -> Result<()> {
     with_cluster(home, async |cluster| {
         let nodes = machines.nodes(cluster).await?;
         cluster.set_cordoned(&nodes, true).await?;
-        nodes.iter().for_each(|node| println!("{node} takes no new replicas"));
+        nodes.iter().for_each(|node| say!("{node} takes no new replicas"));
         Ok(())
     })
 }
@@ -24,11 +24,11 @@ pub fn undo(home: &Home, machines: Machines) -> Result<()> {
     })?;
     for node in &nodes {
         if fleet.draining.contains(node) {
-            println!("{node} is not cordoned, but is still drained: see `understudy undrain`");
+            say!("{node} is not cordoned, but is still drained: see `understudy undrain`");
         } else if fleet.maintained.contains_key(node) {
-            println!("{node} is not cordoned, but is still in maintenance: see `understudy maintain --done`");
+            say!("{node} is not cordoned, but is still in maintenance: see `understudy maintain --done`");
         } else {
-            println!("{node} takes new replicas again");
+            say!("{node} takes new replicas again");
         }
     }
     Ok(())

@@ -142,9 +142,11 @@ async fn copy_out_once(
     to: &Path,
     keep_owners: bool,
 ) -> Result<()> {
-    let warn = |source: Source| drop(source.warning(name).inspect(|warning| eprintln!("warning: {warning}")));
+    let warn = |source: Source| drop(source.warning(name).inspect(|warning| tell!("warning: {warning}")));
     if to == Path::new("-") {
-        return read(&mut io::stdout().lock()).await.map(warn);
+        let outcome = read(&mut io::stdout().lock()).await.map(warn);
+        return outcome
+            .map_err(|error| if is_broken_pipe(&error) { crate::output::ReaderLeft.into() } else { error });
     }
     let top = sandbox::top_of_archive(path).map(ToOwned::to_owned);
     let ((reader, mut writer), destination) = (io::pipe()?, to.to_owned());
@@ -159,12 +161,14 @@ async fn copy_out_once(
     let _ = verdict.send(read.is_ok());
     drop((writer, verdict));
     let unpacked = unpacker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    let is_unpackers =
-        |error: &anyhow::Error| error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == BrokenPipe);
     match read {
-        Err(error) if unpacked.is_ok() || !is_unpackers(&error) => Err(error),
+        Err(error) if unpacked.is_ok() || !is_broken_pipe(&error) => Err(error),
         _ => unpacked.with_context(|| format!("can't write {}", to.display())),
     }
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == BrokenPipe)
 }
 
 /// Follows an archive, and fails if that broke off: between two members it would look whole.

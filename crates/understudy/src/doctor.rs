@@ -186,7 +186,7 @@ const CHECKS: &[Check] = &[
 pub fn main(home: &Home, Arguments { data, json }: Arguments) -> Result<()> {
     let usual = || home.data_folder(home.machine().ok().as_ref());
     let folders = Folders { home, data: std::path::absolute(data.unwrap_or_else(usual))? };
-    let (mut out, mut failed, mut objects) = (std::io::stdout(), Vec::new(), Vec::new());
+    let (mut failed, mut objects) = (Vec::new(), Vec::new());
     for Check { name, attempt, is_vital, remedy } in CHECKS {
         let (verdict, finding, remedy) = match attempt(&folders) {
             Ok(finding) => ("ok", finding, None),
@@ -196,8 +196,8 @@ pub fn main(home: &Home, Arguments { data, json }: Arguments) -> Result<()> {
         if json {
             objects.push(serde_json::json!({"check": name, "verdict": verdict.to_lowercase(), "finding": finding, "remedy": remedy}));
         } else {
-            writeln!(out, "{verdict:6} {name:16} {finding}")?;
-            remedy.iter().try_for_each(|remedy| writeln!(out, "{:23} to mend it: {remedy}", ""))?;
+            say!("{verdict:6} {name:16} {finding}");
+            remedy.iter().for_each(|remedy| say!("{:23} to mend it: {remedy}", ""));
         }
     }
     if json {

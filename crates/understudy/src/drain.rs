@@ -28,7 +28,7 @@ pub fn main(home: &Home, machines: Machines) -> Result<()> {
             let bar = bars.add(progress_bar(format!("draining {node}"), 0));
             follow(cluster, *node, &bar).await?;
             bar.finish_and_clear();
-            bars.suspend(|| println!("{node} is drained"));
+            bars.suspend(|| say!("{node} is drained"));
             Ok(())
         };
         futures::future::try_join_all(nodes.iter().map(follow)).await.map(drop)
@@ -39,7 +39,7 @@ pub fn undo(home: &Home, machines: Machines) -> Result<()> {
     with_cluster(home, async |cluster| {
         let nodes = machines.nodes(cluster).await?;
         cluster.undrain(&nodes).await?;
-        nodes.iter().for_each(|node| println!("{node} can hold replicas again"));
+        nodes.iter().for_each(|node| say!("{node} can hold replicas again"));
         Ok(())
     })
 }
@@ -64,7 +64,7 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
         if left == 0 {
             if fleet.disk_hangs(node) && fleet.is_alive(node) {
                 bar.suspend(|| {
-                    eprintln!("warning: the disk of {node} hangs, so its old copies are not deleted yet")
+                    tell!("warning: the disk of {node} hangs, so its old copies are not deleted yet")
                 });
             }
             return Ok(());
@@ -77,7 +77,7 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
         bar.set_position((at_first - left) * 100 + copied);
         bar.set_message(format!("{left} of {at_first} replicas left{}", holdup(&fleet, node)));
         if bar.is_hidden() && reminded.elapsed() >= REMIND_EVERY {
-            eprintln!("draining {node}: {}", bar.message());
+            tell!("draining {node}: {}", bar.message());
             reminded = Instant::now();
         }
         sleep(POLL).await;

@@ -48,6 +48,6 @@ pub fn main(home: &Home, Arguments { name, file, crashed, pid, trust }: Argument
     };
     let node = with_cluster(home, dump).with_context(|| format!("can't dump {name}"))?;
     let size = bytesize::ByteSize(file.metadata()?.len());
-    println!("{name} is dumped to {} ({size}, from {node})", file.display());
+    say!("{name} is dumped to {} ({size}, from {node})", file.display());
     Ok(())
 }

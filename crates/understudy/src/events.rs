@@ -1,6 +1,5 @@
 //! `understudy events`
 
-use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -43,7 +42,7 @@ pub fn main(home: &Home, Arguments { subjects, follow, since, json }: Arguments)
                 after = event.time;
                 if subjects.is_empty() || subjects.contains(&event.subject) {
                     let line = if json { serde_json::to_string(&event)? } else { describe(&event) };
-                    writeln!(io::stdout(), "{}", line.trim_end())?;
+                    crate::output::show(format!("{}\n", line.trim_end()))?;
                 }
             }
             if !follow {

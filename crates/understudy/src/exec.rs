@@ -99,7 +99,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<ExitCode> {
         if let Outcome::NotRun { status, reason } =
             output.primary.operate(id, &Operation::Exec(command)).await?
         {
-            eprintln!("understudy: {name}: {reason}");
+            tell!("understudy: {name}: {reason}");
             return Ok(ExitCode::from(status));
         }
         let raw = if tty && interactive { RawTerminal::enter() } else { None };

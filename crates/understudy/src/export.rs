@@ -95,8 +95,8 @@ pub fn export(home: &Home, ExportArguments { name, file, trust }: ExportArgument
     temporary.as_file().sync_all().with_context(cant_write)?;
     temporary.persist(&file).with_context(cant_write)?;
     File::open(folder)?.sync_all()?;
-    source.warning(name).inspect(|warning| eprintln!("warning: {warning}"));
-    println!("{name} is exported to {} ({}, from {node})", file.display(), ByteSize(length));
+    source.warning(name).inspect(|warning| tell!("warning: {warning}"));
+    say!("{name} is exported to {} ({}, from {node})", file.display(), ByteSize(length));
     Ok(())
 }
 
@@ -162,7 +162,7 @@ pub async fn start(
     if refresh_system {
         warn_of_lost_files(cluster, name).await;
     }
-    println!(
+    say!(
         "{name} is {} at {}: primary {}, backups {}",
         status.state,
         status.address,

@@ -49,10 +49,10 @@ pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
                     fleet.nodes.contains_key(&name),
                     "there is no node named {name}: `understudy nodes` lists them"
                 );
-                cluster.forget_node(name).await.map(|()| println!("{name} is forgotten"))
+                cluster.forget_node(name).await.map(|()| say!("{name} is forgotten"))
             }
             Machine::Address { address } => {
-                cluster.forget_address(address).await.map(|()| println!("{address} is free"))
+                cluster.forget_address(address).await.map(|()| say!("{address} is free"))
             }
             Machine::Gateway { name, unlisted } => {
                 let known = cell(fleet.gateways.keys());
@@ -60,7 +60,7 @@ pub fn main(home: &Home, Arguments { machine }: Arguments) -> Result<()> {
                     unlisted || fleet.gateways.contains_key(&name),
                     "there is no gateway named {name}: choose from {known}"
                 );
-                cluster.forget_gateway(name).await.map(|()| println!("{name} is forgotten"))
+                cluster.forget_gateway(name).await.map(|()| say!("{name} is forgotten"))
             }
         }
     })

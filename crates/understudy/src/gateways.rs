@@ -1,7 +1,5 @@
 //! `understudy gateways`
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use control::home::Home;
 use wire::Role;
@@ -36,5 +34,5 @@ pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
         [it.name, it.role.to_string(), state, it.address.to_string(), rank, path]
     });
     print_table(["NAME", "ROLE", "STATE", "ADDRESS", "RANK", "PATH"], rows)?;
-    Ok(write!(io::stdout(), "{}{warnings}", if warnings.is_empty() { "" } else { "\n" })?)
+    crate::output::show(format!("{}{warnings}", if warnings.is_empty() { "" } else { "\n" }))
 }

@@ -1,7 +1,5 @@
 //! `understudy init`
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use control::home::{ClusterConfig, DEFAULT_SERVICE_NETWORK, Home, MachineConfig, default_port};
 use ipnet::Ipv4Net;
@@ -59,5 +57,6 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         }
     }
     steps.push("Once those run, add three nodes or more, and gateways, with `understudy token`.".into());
-    Ok(writeln!(io::stdout(), "{}", steps.join("\n"))?)
+    say!("{}", steps.join("\n"));
+    Ok(())
 }

@@ -71,9 +71,9 @@ pub fn main(home: &Home, Arguments { holder, out }: Arguments) -> Result<()> {
     let (holder, machine) = holder.describe()?;
     // Whoever starts the daemon by hand may still give the option there.
     if holder.role() == Role::Gateway && machine.as_ref().is_some_and(MachineConfig::lacks_realm) {
-        eprintln!("To serve other machines, this gateway will need {}.", crate::gateway::REALM_OPTIONS);
+        tell!("To serve other machines, this gateway will need {}.", crate::gateway::REALM_OPTIONS);
     }
-    println!("{}", issue(home, holder, machine, out)?);
+    say!("{}", issue(home, holder, machine, out)?);
     Ok(())
 }
 

@@ -66,11 +66,11 @@ pub fn token(home: &Home, TokenArguments { holder, ttl }: TokenArguments) -> Res
     let expires = SystemTime::now() + ttl;
     let (token, invitation) = Token::seal(holder, &issued, ttl)?;
     with_cluster(home, async |cluster| cluster.invite(&token, &invitation).await)?;
-    eprintln!(
+    tell!(
         "Before {}, run `understudy join` on {holder}'s machine, with:",
         humantime::format_rfc3339_seconds(expires)
     );
-    println!("{token}");
+    say!("{token}");
     Ok(())
 }
 
@@ -104,13 +104,13 @@ pub fn join(own: Result<Home>, JoinArguments { token, out }: JoinArguments) -> R
         started.then_some(()).with_context(|| {
             format!("{folder} is ready, but {unit} did not start: see `journalctl -u {unit}`")
         })?;
-        println!("{holder} has joined, and {unit} is running");
+        say!("{holder} has joined, and {unit} is running");
     } else if role.is_daemon() {
-        println!(
+        say!(
             "{holder} has joined. Start it with: understudy {role} --home {folder} --data /var/lib/understudy/{role}"
         );
     } else {
-        println!("{holder} has joined. Set UNDERSTUDY_HOME to {folder}");
+        say!("{holder} has joined. Set UNDERSTUDY_HOME to {folder}");
     }
     Ok(())
 }

@@ -29,7 +29,7 @@ pub fn main(home: &Home, Arguments { signal, names }: Arguments) -> Result<()> {
             let survey = cluster.survey_to_read(name).await?;
             let mut primary = cluster.primary(&survey.fleet, survey.service(name)?);
             primary.operate(OperationId(rand::random()), &Operation::Signal(signal.number() as u8)).await?;
-            println!("{name} was sent {signal:?}");
+            say!("{name} was sent {signal:?}");
         }
         Ok(())
     })

@@ -66,7 +66,7 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
                 Change::Restart => "is restarted",
                 _ => "is started",
             };
-            println!("{name} {verb}");
+            say!("{name} {verb}");
             anyhow::Ok(())
         };
         let outcomes: Vec<_> = stream::iter(names).map(change_one).buffered(AT_ONCE).collect().await;
@@ -77,13 +77,13 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
 
 /// The command still succeeds, since the program has ended as it was asked to.
 pub fn show_kill(name: ServiceName) {
-    eprintln!(
+    tell!(
         "warning: {name} did not end within its grace, and was killed with SIGKILL, so it may not have saved: if it needs longer, give a longer --grace"
     );
 }
 
 pub fn show_failed_stop(name: ServiceName, what: &str) {
-    eprintln!(
+    tell!(
         "warning: the --stop-cmd of {name} {what}, so the stop signal followed: see `understudy logs {name}`"
     );
 }

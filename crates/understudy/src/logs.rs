@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -87,13 +86,12 @@ impl Printer {
         (text, if skipped_any { 0 } else { dropped })
     }
 
-    fn print(&mut self, logs: &Logs) -> io::Result<()> {
+    fn print(&mut self, logs: &Logs) -> Result<()> {
         let (text, dropped) = self.render(logs);
         if dropped > 0 {
-            eprintln!("understudy: {} of the log were dropped here", ByteSize(dropped));
+            tell!("understudy: {} of the log were dropped here", ByteSize(dropped));
         }
-        io::stdout().write_all(&text)?;
-        io::stdout().flush()
+        crate::output::show(text)
     }
 }
 
@@ -127,7 +125,7 @@ pub fn main(
             // Every replica has only what is committed. To read them all is to wait for no dead one.
             let readers = service.holders().map(|node| follow_node(cluster, fleet, service, node, printer));
             let next = tokio::select! {
-                Err(error) = try_join_all(readers) => return Err(error.into()),
+                Err(error) = try_join_all(readers) => return Err(error),
                 next = await_change(cluster, fleet, service) => next?,
             };
             let Some(next) = next else { return Ok(()) };
@@ -191,7 +189,7 @@ async fn follow_node(
     service: &Service,
     node: NodeId,
     printer: &RefCell<Printer>,
-) -> io::Result<Infallible> {
+) -> Result<Infallible> {
     let mut reader = LogReader::new(node);
     loop {
         let from = printer.borrow().offset;
@@ -249,7 +247,7 @@ async fn find_again(cluster: &Cluster, service: &Service) -> Result<Option<Surve
         }
         looks += 1;
         if looks == 2 {
-            eprintln!("understudy: {} is out of reach: waiting for it", service.name);
+            tell!("understudy: {} is out of reach: waiting for it", service.name);
         }
         sleep(LOOK_EVERY).await;
     }

@@ -1,5 +1,10 @@
 //! The `understudy` command. Each subcommand lives in the module of its name.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod output;
+
 mod apply;
 mod archive;
 mod backup;
@@ -108,7 +113,7 @@ impl Arguments {
             let words = Vec::from_iter(std::env::args_os().map(|it| it.to_string_lossy().into_owned()));
             let message = variables::without_values(&error, &words);
             if error.use_stderr() && message != error.to_string() {
-                eprint!("{message}");
+                output::print_aside(message);
                 std::process::exit(error.exit_code());
             }
             error.exit()
@@ -218,19 +223,14 @@ static HEAP: Patient<UrgentApart<System>> = Patient(UrgentApart(System));
 
 fn main() -> ExitCode {
     completions::answer_shell(Arguments::command);
-    match dispatch(Arguments::read()) {
+    match dispatch(Arguments::read()).and_then(|code| output::require_whole().map(|()| code)) {
         Ok(code) => code,
-        // Whoever was reading, such as `head`, has seen enough.
-        Err(error) if error.chain().next().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("understudy: {error:#}");
+            tell!("understudy: {error:#}");
             ExitCode::FAILURE
         }
     }
-}
-
-fn is_broken_pipe(error: &(dyn std::error::Error + 'static)) -> bool {
-    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
 }
 
 fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {

@@ -55,7 +55,7 @@ pub fn main(home: &Home, Arguments { machines, length, done }: Arguments) -> Res
             for &node in &nodes {
                 await_each(cluster, node, |fleet| Ok(lack_of_copy(fleet, node))).await?;
                 cluster.end_maintenance(&[node]).await?;
-                println!("{node} has caught up, and is out of maintenance");
+                say!("{node} has caught up, and is out of maintenance");
             }
             return Ok(());
         }
@@ -63,8 +63,8 @@ pub fn main(home: &Home, Arguments { machines, length, done }: Arguments) -> Res
         for &node in &nodes {
             await_each(cluster, node, |fleet| need_for(fleet, node)).await?;
         }
-        nodes.iter().for_each(|node| println!("{node} may be stopped, and keeps its replicas until {until}"));
-        println!("Afterwards, run `understudy maintain {} --done`.", machines.names.join(" "));
+        nodes.iter().for_each(|node| say!("{node} may be stopped, and keeps its replicas until {until}"));
+        say!("Afterwards, run `understudy maintain {} --done`.", machines.names.join(" "));
         Ok(())
     })
 }
@@ -84,7 +84,7 @@ async fn await_each(
         };
         let Some(holdup) = holdup else { return Ok(()) };
         if reminded.elapsed() >= REMIND_EVERY {
-            eprintln!("waiting for {node}: {holdup}");
+            tell!("waiting for {node}: {holdup}");
             reminded = Instant::now();
         }
         sleep(POLL).await;

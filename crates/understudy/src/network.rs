@@ -42,12 +42,12 @@ enum Command {
 pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
     with_view(home, async |cluster| match command {
         Command::Add { network } => {
-            cluster.add_network(network).await.map(|()| println!("services may have addresses in {network}"))
+            cluster.add_network(network).await.map(|()| say!("services may have addresses in {network}"))
         }
         Command::Rm { network } => {
             let is_known = cluster.networks().await?.iter().any(|it| it.network == network);
             ensure!(is_known, "there is no network {network}: `understudy network ls` lists them");
-            cluster.remove_network(network).await.map(|()| println!("{network} is removed"))
+            cluster.remove_network(network).await.map(|()| say!("{network} is removed"))
         }
         Command::Ls { json: true } => print_json(&cluster.networks().await?),
         Command::Ls { json: false } => {

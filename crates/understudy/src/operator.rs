@@ -38,7 +38,7 @@ pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T
     enter_its_network(home)?;
     let mut cluster = Cluster::open(home)?;
     cluster.show_system_files = crate::system_files::show_progress;
-    cluster.show_note = |name, note| eprintln!("note: {name} {note}");
+    cluster.show_note = |name, note| tell!("note: {name} {note}");
     cluster.show_kill = crate::lifecycle::show_kill;
     cluster.show_failed_stop = crate::lifecycle::show_failed_stop;
     control::block_on(work(&cluster))
@@ -79,19 +79,20 @@ pub fn parse_time(text: &str) -> Result<Time, &'static str> {
 
 pub fn warn_if_partial(survey: &Survey) {
     if let Some(trouble) = &survey.control_plane_trouble {
-        eprintln!("warning: the control plane is down, so this is only what the nodes say ({trouble})");
+        tell!("warning: the control plane is down, so this is only what the nodes say ({trouble})");
     }
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string_pretty(value)?)?)
+    say!("{}", serde_json::to_string_pretty(value)?);
+    Ok(())
 }
 
 pub fn print_table<const N: usize>(
     heading: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> Result<()> {
-    Ok(io::stdout().write_all(table(heading, rows)?.as_bytes())?)
+    table(heading, rows).map(crate::output::print)
 }
 
 pub fn table<const N: usize>(

@@ -53,7 +53,7 @@ pub fn spawn(home: &Home, name: ServiceName, ports: Ports, listener: TcpListener
         .stderr(Stdio::null())
         .process_group(0)
         .spawn()?;
-    println!("{local} leads to its port {}", ports.service);
+    say!("{local} leads to its port {}", ports.service);
     Ok(())
 }
 

@@ -50,13 +50,13 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         }
         for (id, (name, _)) in &kept {
             cluster.reclaim(&fleet, *id, &trust, true).await.with_context(|| name.to_string())?;
-            println!("{name} is kept");
+            say!("{name} is kept");
             fleet = cluster.fleet(Scope::All).await?;
         }
         for &id in fleet.ahead.keys().filter(|id| !fleet.was_removed(**id)) {
             let (name, _) = known_as(&fleet, id)?;
             match cluster.reclaim(&fleet, id, &trust, false).await {
-                Ok(()) => println!("{name} is reclaimed"),
+                Ok(()) => say!("{name} is reclaimed"),
                 Err(error) => failures.push(format!("{name}: {error:#}")),
             }
         }
@@ -65,7 +65,7 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         let without_specs = cluster.services_without_specs().await?;
         for service @ Service { name, .. } in without_specs.iter().filter_map(|id| after.services.get(id)) {
             match cluster.reclaim_spec(&after, service).await {
-                Ok(()) => println!("the spec of {name} is reclaimed"),
+                Ok(()) => say!("the spec of {name} is reclaimed"),
                 Err(error) => failures.push(format!("{name}: {error:#}")),
             }
         }
@@ -75,7 +75,7 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
             if has_tombstone(*id) {
                 let nodes = Vec::from_iter(nodes.keys().map(ToString::to_string)).join(", ");
                 let (name, folder) = (known_as(&fleet, *id)?.0, model::kept_folder(*id));
-                println!("{name} was removed: its files stay in {folder} on {nodes} until you delete them");
+                say!("{name} was removed: its files stay in {folder} on {nodes} until you delete them");
             }
         }
         for &id in after.ahead.keys().filter(|id| fleet.was_removed(**id)) {
@@ -99,7 +99,7 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
             }
         }
         if fleet.ahead.is_empty() && kept.is_empty() && without_specs.is_empty() {
-            println!("none of the {} nodes that have reported is ahead of etcd", fleet.reports.len());
+            say!("none of the {} nodes that have reported is ahead of etcd", fleet.reports.len());
         }
         if failures.is_empty() { Ok(()) } else { bail!(failures.join("\n")) }
     })

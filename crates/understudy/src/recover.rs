@@ -100,32 +100,29 @@ pub fn main(
         print_copies(&copies)?;
         let best = best.with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
         if let Some(trust) = trust {
-            println!("\n{}", warning(trust));
+            say!("\n{}", warning(trust));
             let state = go_on_from_disks(cluster, fleet, service, &copies, trust).await?;
-            println!("\n{name} goes on from its disks, and is {state}");
+            say!("\n{name} goes on from its disks, and is {state}");
         } else if accept_loss {
             let command = CommandId(rand::random());
             let (now, state) = cluster.attend(command, replace(cluster, service, command)).await?;
             match now.id == service.id {
-                true => println!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
+                true => say!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
                 false => {
-                    println!(
-                        "\n{name} goes on from the copy on {}, and is {state}",
-                        now.placement.members[0]
-                    );
+                    say!("\n{name} goes on from the copy on {}, and is {state}", now.placement.members[0]);
                     say_what_is_kept(service, &copies, now.placement.members[0]);
                 }
             }
         } else {
-            println!("\nThe best copy is on {best}. Nothing has been changed.");
+            say!("\nThe best copy is on {best}. Nothing has been changed.");
             if service.placement.members.is_majority(sound(&copies).count()) {
-                println!(
+                say!(
                     "Unless `understudy status {name}` says that later answers were given, or were only in memory,\n\
                      `understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\
                      {ROLLBACK_WARNING}"
                 );
             }
-            println!(
+            say!(
                 "If no better copy will come back, `understudy recover {name} --accept-loss` goes on from this one:\n\
                  later answers are forgotten, and connections are reset."
             );
@@ -151,20 +148,20 @@ async fn recover_all(cluster: &Cluster, trust: Option<Trust>, json: bool) -> Res
         return print_json(&holding);
     }
     if holding.is_empty() {
-        println!("No service is holding.");
+        say!("No service is holding.");
         return Ok(());
     }
     let Some(trust) = trust else {
         let rows = holding.into_iter().map(|it| [it.name.to_string(), it.reason.unwrap_or_default()]);
         print_table(["NAME", "WHY IT HOLDS"], rows)?;
-        println!(
+        say!(
             "\nNothing has been changed. `understudy recover NAME` shows a service's copies, and\n\
              `understudy recover --all --trust-disks` has each go on from those that answer, with all connections.\n\
              {ROLLBACK_WARNING}"
         );
         return Ok(());
     };
-    println!("{}\n", warning(trust));
+    say!("{}\n", warning(trust));
     let recover = async |name| {
         let service = survey.service(name)?;
         let copies = ask_for_copies(cluster, &survey.fleet, service, Some(trust)).await;
@@ -174,9 +171,9 @@ async fn recover_all(cluster: &Cluster, trust: Option<Trust>, json: bool) -> Res
     let mut failures = 0;
     while let Some(outcome) = outcomes.next().await {
         match outcome {
-            Ok((name, state)) => println!("{name} goes on from its disks, and is {state}"),
+            Ok((name, state)) => say!("{name} goes on from its disks, and is {state}"),
             Err(error) => {
-                eprintln!("understudy: {error:#}");
+                tell!("understudy: {error:#}");
                 failures += 1;
             }
         }
@@ -199,7 +196,7 @@ async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service, tru
                 answer => return answer,
             }
             if !std::mem::replace(&mut has_said, true) {
-                eprintln!("understudy: waiting for {node}: {STILL_READING}. To go on without it, stop it");
+                tell!("understudy: waiting for {node}: {STILL_READING}. To go on without it, stop it");
             }
             sleep(POLL).await;
         }
@@ -212,7 +209,7 @@ async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service, tru
     let best = usable(&copies).map(|(copy, _)| copy).max().unwrap_or_default();
     for (_, node) in usable(&copies).filter(|(copy, _)| !best.is_newer_than(*copy)) {
         if cluster.ends_in_broken_write(fleet, service, node).await {
-            eprintln!(
+            tell!(
                 "understudy: the log of {} on {node} ends in a write that a power cut has torn, or that is damaged. If it \
                  is damaged, going on from this copy forgets that write's answers: bring the other nodes back if you can",
                 service.name
@@ -228,7 +225,7 @@ fn say_what_is_kept(old: &Service, copies: &Copies, source: NodeId) {
     let no_newer = BTreeSet::from_iter(no_newer.map(|(_, node)| node));
     let others = Vec::from_iter(old.holders().filter(|it| !no_newer.contains(it)).map(|it| it.to_string()));
     if !others.is_empty() {
-        println!(
+        say!(
             "Any files on {} that may be newer stay in {} in the node's data folder, until you remove them.",
             others.join(" or "),
             model::kept_folder(old.id)
@@ -338,7 +335,7 @@ async fn await_serving(
         let reason = ServiceStatus::of(fleet, service).reason.unwrap_or_default();
         ensure!(since.elapsed() < RECOVERY_TIMEOUT, "{name} still holds: {reason}");
         if said.1.elapsed() >= SILENT_FOR && said.0 != reason {
-            eprintln!("understudy: {name} holds so far: {reason}");
+            tell!("understudy: {name} holds so far: {reason}");
             said = (reason, Instant::now());
         }
         sleep(POLL).await;

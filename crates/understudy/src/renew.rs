@@ -31,12 +31,8 @@ pub fn main(home: &Home, Arguments { mut folders }: Arguments) -> Result<()> {
         let issued = Home::new(folder)?;
         let renewed = home.renew(&issued)?;
         let until = humantime::format_rfc3339_seconds(renewed.expiry());
-        println!(
-            "{} is renewed until {until}: {}",
-            renewed.identity(),
-            issued.credentials_folder().display()
-        );
+        say!("{} is renewed until {until}: {}", renewed.identity(), issued.credentials_folder().display());
     }
-    println!("Copy each to its holder, and restart the daemons one at a time.");
+    say!("Copy each to its holder, and restart the daemons one at a time.");
     Ok(())
 }

@@ -189,7 +189,7 @@ async fn start_copy(
     (spec.connect_to, spec.labels, spec.archive, spec.standby) =
         (vec!["none".parse().expect("it is one")], Labels::default(), None, None);
     crate::export::start(cluster, import, refresh_system, blobs).await?;
-    println!("It is {name} as of {}, and can connect to nothing.", Time::from(time));
+    say!("It is {name} as of {}, and can connect to nothing.", Time::from(time));
     Ok(())
 }
 
@@ -203,7 +203,7 @@ async fn restore(
     let (imports, networks) = prepared.context("nothing is restored")?;
     for network in networks {
         cluster.add_network(network).await?;
-        println!("services may have addresses in {network}");
+        say!("services may have addresses in {network}");
     }
     start(cluster, imports, (matches!(source, Source::Backups(_)), arguments.refresh_system), blobs).await
 }
@@ -261,7 +261,7 @@ async fn prepare(
         check(cluster, &fleet, (source, &chosen), arguments.refresh_system, blobs).await?;
     for Import { name, header, .. } in &mut imports {
         if let Some(site) = header.spec.standby.take_if(|site| !fleet.sites.contains_key(site)) {
-            eprintln!("note: {name} goes on without --standby {site}, since this cluster has no such site");
+            tell!("note: {name} goes on without --standby {site}, since this cluster has no such site");
         }
     }
     Ok((imports, networks))
@@ -374,7 +374,7 @@ fn require_no_loss(fleet: &Fleet, chosen: &mut Chosen) -> Result<()> {
     }
     for service in existing {
         chosen.remove(&service.name);
-        println!("{} has been restored already", service.name);
+        say!("{} has been restored already", service.name);
     }
     Ok(())
 }
@@ -398,9 +398,11 @@ async fn start_in_batches(
         }
         let imported = cluster.import(batch, blobs, |(name, outcome)| match outcome {
             Ok(status) => {
-                println!(
+                say!(
                     "{name} is restored as of {}, and is {} at {}",
-                    times[&name], status.state, status.address
+                    times[&name],
+                    status.state,
+                    status.address
                 );
                 say_if_staged(&status);
                 restored.push(name);

@@ -35,13 +35,13 @@ pub fn main(home: &Home, Arguments { names, all, site_is_off }: Arguments) -> Re
         let mut services = names.iter().map(|name| survey.service(*name)).collect::<Result<Vec<_>>>()?;
         services.iter().try_for_each(|it| fleet.require_untaken(it)).map_err(anyhow::Error::msg)?;
         for service in services.extract_if(.., |it| !fleet.awaits_standby(it)) {
-            println!("{} doesn't wait for a standby", service.name);
+            say!("{} doesn't wait for a standby", service.name);
         }
         if all {
             services
                 .extend(fleet.services.values().filter(|it| fleet.awaits_standby(it) && !fleet.is_taken(it)));
             if services.is_empty() {
-                println!("no service waits for its standby");
+                say!("no service waits for its standby");
             }
         }
         ensure!(
@@ -49,7 +49,7 @@ pub fn main(home: &Home, Arguments { names, all, site_is_off }: Arguments) -> Re
             "nothing is resumed, since the standby may have taken over, and both sites would then answer: make sure \
              that it has not, and add --site-is-off"
         );
-        let resume = async |it| cluster.resume(fleet, it).await.map(|()| println!("{} is resumed", it.name));
+        let resume = async |it| cluster.resume(fleet, it).await.map(|()| say!("{} is resumed", it.name));
         let outcomes: Vec<_> = stream::iter(services).map(resume).buffered(RESUMED_AT_ONCE).collect().await;
         let failures = Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(it.err()?.to_string())));
         ensure!(failures.is_empty(), "{}", failures.join("\n"));

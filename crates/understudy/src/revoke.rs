@@ -45,13 +45,8 @@ pub fn main(home: &Home, Arguments { role, name, force }: Arguments) -> Result<(
 
 pub async fn revoke(cluster: &Cluster, holder: Identity) -> Result<()> {
     cluster.revoke(holder).await?;
-    println!("{holder} is revoked");
+    say!("{holder} is revoked");
     let unasked = |error| vec![format!("can't ask the daemons to confirm it: {error:#}")];
-    cluster
-        .unconfirmed(holder)
-        .await
-        .unwrap_or_else(unasked)
-        .iter()
-        .for_each(|it| eprintln!("warning: {it}"));
+    cluster.unconfirmed(holder).await.unwrap_or_else(unasked).iter().for_each(|it| tell!("warning: {it}"));
     Ok(())
 }

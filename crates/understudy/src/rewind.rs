@@ -1,7 +1,7 @@
 //! `understudy restore` without `--from`: what an archive has, and getting a point out of it.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -56,7 +56,7 @@ pub async fn mark_present(cluster: &Cluster, fleet: &Fleet, name: ServiceName) {
     if let Some(service) = fleet.service_named(name)
         && let Some(time) = cluster.mark_present(fleet, service).await
     {
-        println!("to undo this: understudy restore {name} --at {time} --accept-loss");
+        say!("to undo this: understudy restore {name} --at {time} --accept-loss");
     }
 }
 
@@ -70,7 +70,7 @@ pub async fn list(
     for &name in names {
         let fleet = cluster.fleet(Scope::Service(name)).await?;
         let (listings, failures) = cluster.archived(&fleet, origin, name).await?;
-        failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
+        failures.iter().for_each(|failure| tell!("warning: {failure:#}"));
         let is_archived =
             origin.is_none() && fleet.service_named(name).is_some_and(|it| it.archive.is_some());
         if !is_archived && listings.iter().all(|(_, it)| *it == Listing::default()) {
@@ -84,8 +84,8 @@ pub async fn list(
     }
     print_table(["NAME", "FROM", "TO", "LENGTH", "WHAT"], all.iter().flat_map(rows))?;
     for (name, archive, Listing { damaged, bytes, .. }) in &all {
-        writeln!(io::stdout(), "\nThe {archive} has {} of {name}.", ByteSize(*bytes))?;
-        damaged.iter().try_for_each(|damage| writeln!(io::stdout(), "warning: {damage}"))?;
+        say!("\nThe {archive} has {} of {name}.", ByteSize(*bytes));
+        damaged.iter().for_each(|damage| say!("warning: {damage}"));
     }
     Ok(())
 }

@@ -56,7 +56,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         let deadline = Instant::now() + DELETION_TIMEOUT;
         for service @ Service { name, .. } in services {
             if left.contains(&service.id) {
-                println!(
+                say!(
                     "{name} has stopped, and will be removed once a gateway can tell its clients. To do without \
                      that: `understudy rm --force {name}`"
                 );
@@ -65,7 +65,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
             while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await == Some(true) {
                 sleep(POLL).await;
             }
-            println!("{name} is removed");
+            say!("{name} is removed");
         }
         Ok(())
     })

@@ -180,14 +180,14 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
         .archive_trouble
         .iter()
         .chain(&status.standby_trouble)
-        .for_each(|trouble| eprintln!("warning: {trouble}"));
+        .for_each(|trouble| tell!("warning: {trouble}"));
     if status.state == State::Exited {
-        println!("{name} has already finished: `understudy logs {name}` shows its output");
+        say!("{name} has already finished: `understudy logs {name}` shows its output");
         return Ok(());
     }
     say_if_staged(&status);
     if !status.staged {
-        println!(
+        say!(
             "{name} is protected at {address}: primary {}, backups {}",
             cell(status.primary),
             cell(status.backups)
@@ -202,7 +202,7 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
 /// Its state alone would suggest that it serves.
 pub fn say_if_staged(&ServiceStatus { name, address, staged, .. }: &ServiceStatus) {
     if staged {
-        println!(
+        say!(
             "{name} is staged, and takes `cp` and `exec`. `understudy start {name}` takes {address}, and runs it"
         );
     }

@@ -106,11 +106,11 @@ async fn invite(cluster: &Cluster, home: &Home, site: SiteName) -> Result<()> {
     };
     cluster.add_standby(site).await?;
     cluster.invite(&token, &invitation).await?;
-    eprintln!(
+    tell!(
         "Within an hour, run `understudy site add NAME --token -` at {site}, with a name for this cluster, and this token. \
          It works once, and until then is as secret as a key:"
     );
-    println!("{token}");
+    say!("{token}");
     Ok(())
 }
 
@@ -135,7 +135,7 @@ async fn follow(cluster: &Cluster, site: SiteName, token: &Token, archive: Optio
         }
     };
     cluster.follow(origin, token).await?;
-    println!(
+    say!(
         "The {} keeps a copy of each service of {site} that has --standby {}.",
         origin.archive.0,
         token.holder.name()
@@ -146,7 +146,7 @@ async fn follow(cluster: &Cluster, site: SiteName, token: &Token, archive: Optio
 async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
     let fleet = cluster.fleet(Scope::All).await?;
     let (followed, failures) = cluster.followed(&fleet).await;
-    failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
+    failures.iter().for_each(|failure| tell!("warning: {failure:#}"));
     let (followed, is_standby) =
         (followed.into_iter().find(|(it, _)| it.site == site), fleet.sites.contains_key(&site));
     let bound = Vec::from_iter(fleet.services.values().filter(|it| it.bond() == Some(site)));
@@ -183,7 +183,7 @@ async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
     }
     if let Some((origin, _)) = followed {
         cluster.stop_following(origin).await?;
-        println!("the copies of {site} are deleted");
+        say!("the copies of {site} are deleted");
     }
     Ok(())
 }
@@ -191,7 +191,7 @@ async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
 async fn list(cluster: &Cluster, json: bool) -> Result<()> {
     let fleet = cluster.fleet(Scope::All).await?;
     let (followed, failures) = cluster.followed(&fleet).await;
-    failures.iter().for_each(|failure| eprintln!("warning: {failure:#}"));
+    failures.iter().for_each(|failure| tell!("warning: {failure:#}"));
     let origins = followed.into_iter().map(|(origin, it)| Listed {
         name: origin.site,
         role: "origin",

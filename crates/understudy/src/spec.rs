@@ -1,6 +1,5 @@
 //! `understudy spec`
 
-use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -86,7 +85,7 @@ pub fn main(home: &Home, Arguments { name, selector, show_env, json }: Arguments
             if json {
                 objects.push(serde_json::json!({"name": service.name, "words": words}));
             } else {
-                writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
+                say!("{}", fleet_file::line_of(&words)?);
             }
         }
         if json { print_json(&objects) } else { Ok(()) }

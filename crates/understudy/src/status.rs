@@ -1,6 +1,5 @@
 //! `understudy status`
 
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -72,20 +71,16 @@ pub fn main(home: &Home, Arguments { name, selector, json }: Arguments) -> Resul
     let heading =
         ["NAME", "ADDRESS", "STATE", "HEALTH", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
     print_table(heading, services.into_iter().map(row))?;
-    description.into_iter().try_for_each(print_details)?;
+    description.into_iter().for_each(print_details);
     let is_whole = name.is_none() && survey.control_plane_trouble.is_none();
     if let Some(headroom) = is_whole.then(|| control::placement::Headroom::of(&survey.fleet)).flatten() {
-        writeln!(io::stdout(), "\n{headroom}")?;
+        say!("\n{headroom}");
     }
-    Ok(survey
-        .fleet
-        .parts
-        .troubles()
-        .iter()
-        .try_for_each(|trouble| writeln!(io::stdout(), "\nwarning: {trouble}"))?)
+    survey.fleet.parts.troubles().iter().for_each(|trouble| say!("\nwarning: {trouble}"));
+    Ok(())
 }
 
-fn print_details(service: ServiceDescription) -> io::Result<()> {
+fn print_details(service: ServiceDescription) {
     let ago = |time: Time| {
         let age =
             humantime::format_duration(Duration::from_secs(Time::now().0.saturating_sub(time.0) / 1000))
@@ -152,7 +147,7 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
     let line =
         |(name, value): (_, Option<String>)| Some(format!("{name:13}{}\n", printable(&value?, usize::MAX)));
     let lines = details.into_iter().filter_map(line);
-    write!(io::stdout(), "\n{}", String::from_iter(lines))
+    crate::output::print(format!("\n{}", String::from_iter(lines)));
 }
 
 fn row(service: ServiceStatus) -> [String; 10] {

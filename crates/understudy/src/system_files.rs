@@ -62,15 +62,13 @@ pub async fn warn_of_lost_files(cluster: &Cluster, name: ServiceName) {
         anyhow::Ok(cluster.logs(&fleet, service, 0).await?.bytes)
     };
     let Ok(log) = read.await else {
-        return eprintln!(
-            "warning: can't tell whether {name} has all its files: see `understudy logs {name}`"
-        );
+        return tell!("warning: can't tell whether {name} has all its files: see `understudy logs {name}`");
     };
     let log = String::from_utf8_lossy(&log);
     let is_warning =
         |line: &&str| line.ends_with(sandbox::CONTENTS_LOST) || line.ends_with(sandbox::LINK_KEPT);
     for line in log.lines().filter(is_warning) {
-        eprintln!("warning: in {name}, {}", printable(line.trim_start_matches("understudy: "), MOST_LETTERS));
+        tell!("warning: in {name}, {}", printable(line.trim_start_matches("understudy: "), MOST_LETTERS));
     }
 }
 

@@ -156,11 +156,11 @@ async fn show(cluster: &Cluster, survey: &Survey, json: bool) -> Result<()> {
     print_table(["NAME", "ADDRESS", "AS OF", "AGE", "NOTES"], survey.copies.iter().map(row))?;
     let (site, Followed { heard, trouble, .. }) = (survey.origin.site, &survey.followed);
     match (heard, trouble) {
-        (Some(_), None) => println!("\n{site} is in touch, so it is not off."),
-        (Some(heard), Some(_)) => println!("\n{site} was last heard at {heard}."),
-        (None, _) => println!("\n{site} has not been heard since the archive's start."),
+        (Some(_), None) => say!("\n{site} is in touch, so it is not off."),
+        (Some(heard), Some(_)) => say!("\n{site} was last heard at {heard}."),
+        (None, _) => say!("\n{site} has not been heard since the archive's start."),
     }
-    println!(
+    say!(
         "A takeover forgets all that each service has answered since its copy, and resets its connections.\n\
          Nothing is changed. Once {site} is off, or no client reaches it, add --accept-loss --site-is-off."
     );
@@ -179,7 +179,7 @@ async fn take_over(cluster: &Cluster, arguments: &Arguments, blobs: &BlobStore) 
     }
     let (done, due): (Vec<_>, Vec<_>) =
         survey.copies.iter().partition(|it| survey.state(it) == CopyState::Taken);
-    done.iter().for_each(|it| println!("{} has been taken over already", it.name));
+    done.iter().for_each(|it| say!("{} has been taken over already", it.name));
     let latest = BTreeMap::from_iter(due.iter().map(|it| (it.name, it.time)));
 
     let checked = async {
@@ -244,8 +244,8 @@ async fn mark(
     imports.extend(fetch(cluster, fleet, survey, &later, arguments, blobs).await?);
     let fence = async |name| {
         match cluster.await_fence(origin, name).await? {
-            0 => println!("{name} is marked as taken, and {site} will stop serving it when it hears of that"),
-            count => println!(
+            0 => say!("{name} is marked as taken, and {site} will stop serving it when it hears of that"),
+            count => say!(
                 "{name} is marked as taken. {site} is not off, and {count} of its nodes have stopped serving it"
             ),
         }
@@ -288,8 +288,6 @@ async fn give_back(cluster: &Cluster, Arguments { services, from, .. }: &Argumen
     };
     ensure!(!names.is_empty(), "each service that is marked as taken from {from}, if any, exists here");
     cluster.give_back(origin, &names, followed.generation).await?;
-    names
-        .iter()
-        .for_each(|name| println!("{name} is {from}'s again, and goes on there if that still has it"));
+    names.iter().for_each(|name| say!("{name} is {from}'s again, and goes on there if that still has it"));
     Ok(())
 }

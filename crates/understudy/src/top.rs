@@ -1,6 +1,6 @@
 //! `understudy top`
 
-use std::io::{self, Write};
+use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -86,11 +86,11 @@ pub fn main(home: &Home, Arguments { sort, once, json, selector }: Arguments) ->
             let text = render(overview)?;
             let Some(window) = tcgetwinsize(io::stdout()).ok().filter(|window| !once && window.ws_row > 0)
             else {
-                return Ok(io::stdout().write_all(text.as_bytes())?);
+                return crate::output::show(text);
             };
             let lines = text.lines().take(usize::from(window.ws_row) - 1);
             let fitted = lines.flat_map(|line| line.chars().take(window.ws_col.into()).chain(['\n']));
-            write!(io::stdout(), "{CLEAR_SCREEN}{}", String::from_iter(fitted))?;
+            crate::output::show(format!("{CLEAR_SCREEN}{}", String::from_iter(fitted)))?;
             tokio::time::sleep(REFRESH).await;
         }
     })

@@ -139,7 +139,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         };
         rollout.rehearse().await?;
         rollout.run("").await?;
-        println!("{} updated, {} unchanged", steps.len(), unchanged.len());
+        say!("{} updated, {} unchanged", steps.len(), unchanged.len());
         Ok(())
     })
 }
@@ -165,10 +165,10 @@ async fn update_one(
     if step.starts_program() && !new.is_job {
         require_unfinished(cluster, service).await?;
     }
-    println!("{} {outcome}", service.name);
+    say!("{} {outcome}", service.name);
     let kept = Vec::from_iter(new.file_rules().named.keep.intersection(&old.named_paths.keep).cloned());
     if new.program.files() != old.program.files() && !kept.is_empty() {
-        eprintln!("an earlier --keep still holds for {}", kept.join(", "));
+        tell!("an earlier --keep still holds for {}", kept.join(", "));
     }
     Ok(())
 }
@@ -263,7 +263,7 @@ impl Reviser<'_> {
         let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
         if !overrides.overwrite.is_empty() && spec.program.files() == old.program.files() && is_settled {
             require_as_brought(cluster, *name, &spec, &overrides.overwrite, blobs).await?;
-            println!("{name} has got these files before, so no file is overwritten");
+            say!("{name} has got these files before, so no file is overwritten");
         }
         Ok(spec)
     }
@@ -296,7 +296,7 @@ fn unset_variable(name: ServiceName, program: &mut ProgramSpec, key: &str) -> Re
     if program.env.extract_if(.., |pair| pair.split('=').next() == Some(key)).count() == 0 {
         match key.split_once(['=', ',', ' ']) {
             Some((first, _)) => bail!("--unset takes one variable's name each time, as in --unset {first}"),
-            None => eprintln!("{name} has no variable {key} to unset"),
+            None => tell!("{name} has no variable {key} to unset"),
         }
     }
     Ok(())
@@ -403,11 +403,11 @@ pub async fn make_update(
     if !is_resized {
         return Ok(());
     }
-    eprintln!("{} waits for its replicas. That goes on if this command ends", service.name);
+    tell!("{} waits for its replicas. That goes on if this command ends", service.name);
     let mut reminded = Instant::now();
     let remind = |reason: &str| {
         if reminded.elapsed() >= REMIND_EVERY {
-            eprintln!("{} waits for its replicas: {reason}", service.name);
+            tell!("{} waits for its replicas: {reason}", service.name);
             reminded = Instant::now();
         }
     };

@@ -54,13 +54,13 @@ pub fn read_variables(file: &Path) -> Result<Vec<String>> {
             ensure!(is_pair, "{}: write it as KEY=VALUE, with no space in the key", place(file, index));
             if line.contains(" #") || line.split_once('=').is_some_and(|(_, it)| it.starts_with(['"', '\'']))
             {
-                eprintln!(
+                tell!(
                     "warning: {}: its quotes or its # are taken as a part of the value",
                     place(file, index)
                 );
             }
             if line.ends_with(char::is_whitespace) {
-                eprintln!(
+                tell!(
                     "warning: {}: the space at its end is taken as a part of the value",
                     place(file, index)
                 );

@@ -27,7 +27,7 @@ pub fn main(home: &Home, Arguments { port }: Arguments) -> Result<()> {
     listener.set_nonblocking(true)?;
     let token = format!("{:032x}", rand::random::<u128>());
     with_view(home, async |cluster| {
-        println!("http://{}/{token}/", listener.local_addr()?);
+        say!("http://{}/{token}/", listener.local_addr()?);
         Ok(cluster.relay_page(listener.try_into()?, &token).await?)
     })
 }

@@ -1,7 +1,6 @@
 //! `understudy why`
 
 use std::fmt::Write as _;
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -46,7 +45,7 @@ pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
     }
     let mut text = render(name, primary, &waits)?;
     status.reason.iter().try_for_each(|reason| writeln!(text, "\n{name} is {}: {reason}", status.state))?;
-    Ok(io::stdout().write_all(text.as_bytes())?)
+    crate::output::show(text)
 }
 
 fn render(name: ServiceName, primary: NodeId, waits: &Waits) -> Result<String> {

@@ -139,7 +139,11 @@ fn share_lock(path: &Path) -> io::Result<File> {
     let lock = open_lock(path)?;
     match lock.try_lock_shared() {
         Err(TryLockError::WouldBlock) => {
-            eprintln!("waiting for {}, which is held while old backups are deleted", path.display());
+            _ = writeln!(
+                io::stderr(),
+                "waiting for {}, which is held while old backups are deleted",
+                path.display()
+            );
             lock.lock_shared()?;
         }
         outcome => outcome?,

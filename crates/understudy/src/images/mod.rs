@@ -21,7 +21,7 @@ impl Images {
             for (what, paths) in std::mem::take(&mut image.omissions) {
                 let paths =
                     Vec::from_iter(paths.iter().map(|path| model::bounds::printable(path, usize::MAX)));
-                eprintln!("warning: {} is taken without {what}: {}", name.display(), paths.join(", "));
+                tell!("warning: {} is taken without {what}: {}", name.display(), paths.join(", "));
             }
             self.0.insert(name.to_owned(), image);
         }

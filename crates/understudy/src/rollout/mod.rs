@@ -353,9 +353,9 @@ impl<'a> Rollout<'a> {
         let length = format_duration(self.pace.length());
         match watched {
             [] => {}
-            [only] => eprintln!("waiting until {} has been healthy for {length}", only.step.service.name),
+            [only] => tell!("waiting until {} has been healthy for {length}", only.step.service.name),
             [first, rest @ ..] => {
-                eprintln!(
+                tell!(
                     "waiting until {} and {} more have been healthy for {length}",
                     first.step.service.name,
                     rest.len()

@@ -155,7 +155,7 @@ impl<'a> Rollout<'a> {
             if let Err(error) =
                 self.cluster.save_verdict(Judgement { service: service.id, revision, verdict }).await
             {
-                eprintln!(
+                tell!(
                     "the verdict on {} is not saved, so the next rollout watches it again: {error:#}",
                     service.name
                 );

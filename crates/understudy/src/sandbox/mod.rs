@@ -131,7 +131,7 @@ fn serve(
             continue;
         };
         release_at = None;
-        sandbox.take_remarks().iter().for_each(|text| eprintln!("understudy: {text}"));
+        sandbox.take_remarks().iter().for_each(|text| tell!("understudy: {text}"));
         let anyone_reads = outside.release(&output, sandbox)?;
         sandbox.released(output.mark);
         let exit = if anyone_reads { output.exit } else { Some(ExitStatus::Killed(Signal::SIGPIPE)) };

@@ -94,7 +94,7 @@ pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
                     "{name} is used by {first}{others}: take it away first, with `understudy update --secret none`"
                 );
             }
-            cluster.remove_secret(&name).await.map(|()| println!("{name} is removed"))
+            cluster.remove_secret(&name).await.map(|()| say!("{name} is removed"))
         }),
         Command::Ls { json } => with_cluster(home, async |cluster| {
             let all = list(cluster).await?;
@@ -180,7 +180,7 @@ async fn set(
     });
     users.iter().try_for_each(|service| fleet.require_latest(service))?;
     cluster.set_secret(secret).await?;
-    println!("{name} is set");
+    say!("{name} is set");
     if users.is_empty() {
         return Ok(());
     }
@@ -210,6 +210,6 @@ async fn set(
         Rollout { cluster, fleet, steps, unchanged, pace: *pace, grace, allows_restart: false, blobs };
     rollout.rehearse().await?;
     rollout.run("").await?;
-    println!("{} updated, {} unchanged", steps.len(), unchanged.len());
+    say!("{} updated, {} unchanged", steps.len(), unchanged.len());
     Ok(())
 }
