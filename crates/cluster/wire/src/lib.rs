@@ -4,7 +4,6 @@
 
 mod authority;
 pub mod bundle;
-mod compat;
 mod credentials;
 mod delegation;
 mod frame;

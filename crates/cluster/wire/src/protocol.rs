@@ -4,16 +4,14 @@
 //! at the transport, so the rest of the code knows only its own build's messages.
 
 use crate::Role;
-use crate::compat::protocol6;
 use crate::tls::Route;
 
-/// Oldest first. The last is how the messages encode themselves, and so has no translation.
+/// Oldest first. The last is how the messages encode themselves, and so has no translation. Nor has one to which
+/// the next only adds.
 ///
 /// Builds that are two or more apart refuse each other by name, from either end.
-const PROTOCOLS: &[Protocol] = &[
-    Protocol { version: 6, translation: Some(protocol6::TRANSLATION) },
-    Protocol { version: 7, translation: None },
-];
+const PROTOCOLS: &[Protocol] =
+    &[Protocol { version: 7, translation: None }, Protocol { version: 8, translation: None }];
 
 #[derive(Clone, Copy)]
 pub struct Protocol {

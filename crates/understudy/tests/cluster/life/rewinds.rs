@@ -36,7 +36,7 @@ fn time(text: &Value) -> Option<Time> {
 
 /// Returns the time of one that was taken after this was called.
 #[track_caller]
-fn await_point(cluster: &TestCluster, name: &str) -> Time {
+pub fn await_point(cluster: &TestCluster, name: &str) -> Time {
     let (began, list) = (Time::now(), format!("restore {name} --list --json"));
     let latest = || {
         time(

@@ -8,12 +8,14 @@ use std::time::Instant;
 
 use control::fleet::NodeState;
 use control::health::State;
+use control::versions::Versions;
 use lab::dev::Machine;
 use lab::load::Plan;
 use state::{Format, StateVersion};
 
 use super::stop;
 use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
+use crate::life::rewinds::await_point;
 use crate::segments;
 
 const REDIS: &str = "redis-server --protected-mode no --save ''";
@@ -23,6 +25,7 @@ pub enum Release {
     V0_1,
     V0_2,
     V0_3,
+    V0_4,
 }
 
 impl Release {
@@ -31,6 +34,7 @@ impl Release {
             Self::V0_1 => "7ba0775",
             Self::V0_2 => "e60a440",
             Self::V0_3 => "2f1c1fe",
+            Self::V0_4 => "a984234",
         };
         let target = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap();
         let program = target.join(format!("releases/{commit}/understudy"));
@@ -70,7 +74,9 @@ fn stop_all(cluster: &TestCluster, is_meant: fn(&Machine) -> bool) {
 }
 
 /// `in_memory` names the services whose durability is `memory`.
-fn upgrade(cluster: &mut TestCluster, in_memory: &[&str]) {
+pub fn upgrade(cluster: &mut TestCluster, from: Release, in_memory: &[&str]) {
+    // From 0.3 on, a node that is stopped saves what it has in memory.
+    let in_memory = if from < Release::V0_3 { in_memory } else { &[] };
     stop_all(cluster, |it| matches!(it, Machine::Gateway(_)));
     in_memory.iter().for_each(|name| drop(cluster.ok(&format!("exec {name} -- sync"))));
     stop_all(cluster, |it| matches!(it, Machine::Control(_)));
@@ -93,7 +99,7 @@ fn redis(cluster: &TestCluster, name: &str, request: &str) -> String {
     cluster.ok(&format!("dev exec -- redis-cli -h {} {request}", cluster.status(name).address))
 }
 
-for_releases!(services_keep_their_answers_and_connections_through_a_paused_upgrade: from_0_1 = V0_1, from_0_2 = V0_2);
+for_releases!(services_keep_their_answers_and_connections_through_a_paused_upgrade: from_0_1 = V0_1, from_0_2 = V0_2, from_0_3 = V0_3);
 
 fn services_keep_their_answers_and_connections_through_a_paused_upgrade(release: Release) {
     let mut cluster = cluster_of(release);
@@ -106,7 +112,7 @@ fn services_keep_their_answers_and_connections_through_a_paused_upgrade(release:
 
     let began = Instant::now();
     load.outage_begins();
-    upgrade(&mut cluster, &["cache"]);
+    upgrade(&mut cluster, release, &["cache"]);
     // With no gateway to keep their bytes, clients come back by their own timers.
     load.wait_for_answers(200).unwrap();
     println!("the upgrade paused its clients for {:.1?}", began.elapsed());
@@ -123,7 +129,7 @@ fn services_keep_their_answers_and_connections_through_a_paused_upgrade(release:
     assert_unharmed(load);
 }
 
-for_releases!(all_that_was_stored_opens_whole: of_0_1 = V0_1, of_0_2 = V0_2, of_0_3 = V0_3);
+for_releases!(all_that_was_stored_opens_whole: of_0_1 = V0_1, of_0_2 = V0_2, of_0_3 = V0_3, of_0_4 = V0_4);
 
 fn all_that_was_stored_opens_whole(release: Release) {
     let mut cluster = cluster_of(release);
@@ -154,8 +160,7 @@ fn all_that_was_stored_opens_whole(release: Release) {
     };
     let (before, log) = (addresses(&cluster), cluster.ok("logs kv"));
 
-    // From 0.3 on, a node that is stopped saves what it has in memory.
-    upgrade(&mut cluster, if release < Release::V0_3 { &["recovered"] } else { &[] });
+    upgrade(&mut cluster, release, &["recovered"]);
 
     assert_eq!(addresses(&cluster), before);
     assert!(cluster.ok("logs kv").starts_with(&log));
@@ -182,11 +187,17 @@ fn all_that_was_stored_opens_whole(release: Release) {
 
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
-    let mut cluster = cluster_of(Release::V0_3);
+fn the_upgrade_from_0_4_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
+    let mut cluster = TestCluster::made_by(
+        &Release::V0_4.build(),
+        Turn::wait(),
+        &["--nodes", "4", "--racks", "4"],
+    );
     fs::write(cluster.scratch("note"), "copied\n").unwrap();
-    cluster.run_redis("kv", "--copy note:/note");
+    cluster.ok("secret set door note");
+    cluster.run_redis("kv", "--copy note:/note --secret door:/key --env COLOUR=teal --archive 1h");
     assert_eq!(redis(&cluster, "kv", "set key saved"), "OK\n");
+    let point = await_point(&cluster, "kv");
     let before = ["export kv exported", "backup kv --to vault", "stop kv"];
     before.into_iter().for_each(|command| drop(cluster.ok(command)));
     let targets = [
@@ -208,21 +219,22 @@ fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_ope
     };
 
     cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for daemon in (1..=3).map(Machine::Control).chain((1..=2).map(Machine::Gateway)) {
+    for daemon in
+        (1..=3).map(Machine::Control).chain((1..=2).map(Machine::Gateway)).chain([Machine::Archive(1)])
+    {
         stop(&cluster, daemon);
         cluster.ok(&format!("dev fault restart {daemon}"));
         cluster.await_route_via(&[1, 2]);
     }
     await_protection(&cluster);
-    cluster.refused("why jobs", "times no requests");
     for node in cluster.fleet().nodes.into_keys() {
         fail_over(&cluster);
-        assert_eq!(cluster.status("jobs").state_version, StateVersion(3));
+        assert_eq!(cluster.status("jobs").state_version, StateVersion(4));
         cluster.ok(&format!("drain {node}"));
         stop(&cluster, machine(node));
         cluster.ok(&format!("dev fault restart {node}"));
-        let newest = Format::newest().version;
-        await_value(|| cluster.node(node), |it| it.state == NodeState::Drained && it.versions.reads(newest));
+        let newest = Versions::of_this_build();
+        await_value(|| cluster.node(node), |it| it.state == NodeState::Drained && it.versions == newest);
         cluster.ok(&format!("undrain {node}"));
     }
     await_value(|| cluster.status("jobs").state_version, |it| *it == Format::newest().version);
@@ -230,9 +242,15 @@ fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_ope
     assert_unharmed(load);
 
     cluster.ok("start kv");
-    assert_eq!(cluster.ok("exec kv -- cat /note"), "copied\n");
-    for (name, command) in [("twin", "import twin exported"), ("kv", "restore kv --from vault --accept-loss")]
-    {
+    assert_eq!(cluster.ok("exec kv -- sh -c 'cat /note /key; echo $COLOUR'"), "copied\ncopied\nteal\n");
+    cluster.ok("run new --secret door:/key -- sleep 600");
+    assert_eq!(cluster.ok("exec new -- cat /key"), "copied\n");
+    let rewind = format!("restore kv --at {point} --as earlier");
+    for (name, command) in [
+        ("twin", "import twin exported"),
+        ("earlier", &rewind),
+        ("kv", "restore kv --from vault --accept-loss"),
+    ] {
         cluster.ok(command);
         assert_eq!(redis(&cluster, name, "get key"), "saved\n");
     }
@@ -240,60 +258,18 @@ fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_ope
 
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
-    let mut cluster = cluster_of(Release::V0_3);
-    crate::moves::prepare(&cluster, "for v in 1 2; do mkdir $v; echo $v > $v/db; done");
-    cluster.ok("run app --copy 1:/app -- sleep 600");
-    cluster.ok("exec app -- sh -c 'echo mine | tee /app/db /app/log'");
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for change in ["update app --allow-restart --copy 2:/app --overwrite /app", "cp 2/db app:/app/db"] {
-        cluster.refused(change, "upgrade that node first");
-    }
-    for option in ["--job", "--release /app", "--keep /app/db", "--standby west"] {
-        cluster.refused(&format!("update app {option}"), "upgrade that node first");
-        cluster.refused(&format!("run other {option} -- sleep 600"), "upgrade that node first");
-    }
-    cluster.refused("site add west", "every control daemon first");
-    cluster.ok("cp --overwrite 2/db app:/new");
-    cluster.ok("update app --allow-restart --env A=1");
-    cluster.ok("dev fault kill etcd");
-    cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
-    assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");
-}
-
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn no_control_daemon_or_command_of_0_3_drops_a_keep() {
-    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
-    cluster.ok("run app -- sleep 600");
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    cluster.ok("dev fault restart nodes");
-    await_value(|| cluster.fleet(), |it| it.nodes.values().all(|it| it.versions.knows_all_options()));
-    cluster.await_state("app", State::Protected);
-    for command in ["update app --keep /db", "run other --keep /db -- sleep 600"] {
-        cluster.refused(command, "every control daemon first");
-    }
-    cluster.ok("dev fault restart control");
-    await_value(|| cluster.command("update app --keep /db").output().unwrap(), |it| it.status.success());
-    let old = format!("dev exec -- {} update app --label a=b", Release::V0_3.build().display());
-    cluster.refused(&old, "would drop its --keep");
-    assert!(cluster.ok("spec app").contains(" --keep /db "));
-}
-
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn local_segments_go_from_a_node_of_0_3_to_ours_and_back() {
-    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+fn local_segments_go_from_a_node_of_0_4_to_ours_and_back() {
+    let mut cluster = TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "3"]);
     let (setting, copy) = (segments::SETTING, segments::copy_of_server(&cluster));
     cluster.ok(&format!("run old {setting} {copy} -- /segmented 7000"));
     let client = segments::checking_client(&cluster, "old");
     let mut builds =
-        BTreeMap::from_iter(cluster.fleet().nodes.into_keys().map(|node| (node, Release::V0_3.build())));
-    for build in [UNDERSTUDY.into(), Release::V0_3.build(), UNDERSTUDY.into()] {
+        BTreeMap::from_iter(cluster.fleet().nodes.into_keys().map(|node| (node, Release::V0_4.build())));
+    for build in [UNDERSTUDY.into(), Release::V0_4.build(), UNDERSTUDY.into()] {
         cluster.lab.install(&build).unwrap();
         client.await_more();
         let before = cluster.await_state("old", State::Protected);
-        assert_eq!(before.state_version, StateVersion(3));
+        assert_eq!(before.state_version, StateVersion(4));
         let primary = before.primary.unwrap();
         for (&node, its_build) in builds.iter_mut().filter(|(node, it)| **node != primary && **it != build) {
             stop(&cluster, machine(node));
@@ -314,7 +290,7 @@ fn local_segments_go_from_a_node_of_0_3_to_ours_and_back() {
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
 fn an_upgraded_node_that_could_not_run_a_program_says_so_while_that_still_serves() {
-    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+    let mut cluster = TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "3"]);
     crate::moves::prepare(&cluster, "echo 'echo 1 > /proc/sys/kernel/modify_ldt; /segmented 7000' > start");
     cluster.ok(&format!("run old {} --copy start:/start -- sh /start", segments::copy_of_server(&cluster)));
     let client = segments::checking_client(&cluster, "old");

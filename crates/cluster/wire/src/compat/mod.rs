@@ -1,3 +1,0 @@
-//! The messages of earlier releases.
-
-pub(crate) mod protocol6;
