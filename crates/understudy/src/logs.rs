@@ -113,7 +113,7 @@ pub fn main(
             let Printer { offset, tail, .. } = *printer.borrow();
             if !follow {
                 let logs = read_to_end(cluster, fleet, service, offset, tail).await?;
-                return Ok(printer.borrow_mut().print(&logs)?);
+                return printer.borrow_mut().print(&logs);
             } else if (has_exited(fleet, service) || tail.is_some())
                 && let Ok(logs) = read_to_end(cluster, fleet, service, offset, tail).await
             {
