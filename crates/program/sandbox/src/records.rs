@@ -37,7 +37,7 @@ state::saved! {
 }
 
 /// The only kinds that the kernel may read and write.
-pub(crate) const KERNEL_KINDS: [std::ops::Range<u8>; 3] = [1..128, 144..160, 192..255];
+pub(crate) const KERNEL_KINDS: [std::ops::Range<u8>; 3] = [1..128, 138..160, 192..255];
 
 pub(crate) fn is_the_kernels(key: state::RecordKey) -> bool {
     KERNEL_KINDS.iter().any(|kinds| kinds.contains(&key.kind.0))

@@ -21,7 +21,8 @@ const FORMATS: &[Format] = &[
     },
     Format { version: StateVersion(2), translation: None, later_kinds: compat::ADDED_SINCE_2 },
     Format { version: StateVersion(3), translation: None, later_kinds: compat::ADDED_SINCE_3 },
-    Format { version: StateVersion(4), translation: None, later_kinds: &[] },
+    Format { version: StateVersion(4), translation: None, later_kinds: compat::ADDED_SINCE_4 },
+    Format { version: StateVersion(5), translation: None, later_kinds: &[] },
 ];
 
 /// The one record whose encoding never changes.

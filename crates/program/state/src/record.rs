@@ -12,8 +12,8 @@ use crate::{Sampler, StateVersion};
 /// Which table a record belongs to. Stored state depends on these numbers.
 ///
 /// 0 is the version, 1-31 are the kernel's tasks and memory, 32-63 its file system, 64-95 its pipes, pollers and
-/// sockets, 96-126 TCP and UDP, 127 vector registers, 128-159 the sandbox, 160-191 the node, and 192-254
-/// any part of the kernel.
+/// sockets, 96-126 TCP and UDP, 127 vector registers, 128-137 the sandbox, 160-191 the node, and 138-159
+/// and 192-254 any part of the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Kind(pub u8);
 
