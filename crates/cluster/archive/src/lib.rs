@@ -29,6 +29,8 @@ mod expiry;
 mod history;
 mod keeper;
 mod reading;
+#[cfg(test)]
+mod release_4;
 mod shared;
 mod sites;
 mod takeovers;

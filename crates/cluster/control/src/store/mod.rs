@@ -3,6 +3,8 @@
 
 pub mod keys;
 mod poll;
+#[cfg(test)]
+mod release_4;
 mod values;
 mod watch;
 
@@ -159,7 +161,7 @@ impl Session {
     pub async fn spec(&self, digest: &SpecDigest, ring: &Keyring) -> Result<Option<ServiceSpec>> {
         let key = keys::spec(digest);
         let Some(entry) = self.entry(&key).await? else { return Ok(None) };
-        decode(&key, &lz4_flex::decompress_size_prepended(&ring.open(&key, entry.value())?)?).map(Some)
+        open_spec(&key, entry.value(), ring).map(Some)
     }
 
     /// Makes all of `writes` if all of `guards` hold, and says at which revision.
@@ -244,6 +246,10 @@ pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec, sealing_key: Option<&Ke
     }
     ensure!(packed.len() < LARGEST_VALUE, "the command and its environment are too long");
     Ok(TxnOp::put(name, packed, None))
+}
+
+fn open_spec(key: &str, value: &[u8], ring: &Keyring) -> Result<ServiceSpec> {
+    decode(key, &lz4_flex::decompress_size_prepended(&ring.open(key, value)?)?)
 }
 
 pub fn delete(key: &str) -> TxnOp {

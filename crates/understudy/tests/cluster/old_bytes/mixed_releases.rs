@@ -1,4 +1,4 @@
-//! The same guarantees while some daemons are of release 0.3, whose gateways mark no repeats and whose images have no horizon.
+//! The same guarantees while some daemons are of release 0.4.
 
 use wire::NodeId;
 
@@ -6,9 +6,9 @@ use super::*;
 use crate::harness::{Turn, UNDERSTUDY};
 use crate::operating::releases::Release;
 
-/// Three nodes and two gateways of release 0.3, of which the named machines have been upgraded.
+/// Three nodes and two gateways of release 0.4, of which the named machines have been upgraded.
 fn start_with_new(machines: &str) -> TestCluster {
-    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+    let mut cluster = TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "3"]);
     run_recorder(&cluster, RECORDER);
     cluster.await_state("recorder", State::Protected);
     cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
@@ -88,20 +88,4 @@ fn a_new_primary_undoes_nothing_of_an_old_ones_and_each_hears_gateways_through_t
     assert_a_replay_undoes_nothing(&cluster);
     primary(&cluster);
     assert_served_without(&new);
-}
-
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn no_service_is_staged_or_stopped_for_that_beside_an_old_gateway() {
-    let cluster = start_with_new("nodes g1");
-    for command in ["run old --staged -- sleep 600", "stop recorder --staged"] {
-        let refusal = || {
-            let output = cluster.command(command).output().unwrap();
-            assert!(!output.status.success(), "{command}");
-            String::from_utf8(output.stderr).unwrap()
-        };
-        // Until the control daemons have heard from all others, one of those may be named.
-        crate::harness::await_value(refusal, |it| it.contains("gateway g2 is not known"));
-    }
-    assert_eq!(cluster.status("recorder").exit_status, None);
 }

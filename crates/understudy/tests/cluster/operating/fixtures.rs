@@ -184,8 +184,10 @@ fn check_messages<T: Serialize + DeserializeOwned + Debug>(name: &str, topic: Op
         fs::write(file(&newest), String::from_iter(samples().iter().map(|it| describe(it) + "\n"))).unwrap();
     }
     for protocol in Protocol::known() {
-        let stored = fs::read_to_string(file(protocol)).unwrap();
+        let mut stored = fs::read_to_string(file(protocol)).unwrap();
         assert!(!stored.is_empty());
+        // What a release could send, and its own fixture lacked.
+        stored.extend(fs::read_to_string(file(protocol).with_extension("more")).ok());
         for line in stored.lines() {
             let digits = line.split_once(' ').unwrap().0;
             let byte = |at: usize| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();

@@ -188,11 +188,8 @@ fn all_that_was_stored_opens_whole(release: Release) {
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
 fn the_upgrade_from_0_4_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
-    let mut cluster = TestCluster::made_by(
-        &Release::V0_4.build(),
-        Turn::wait(),
-        &["--nodes", "4", "--racks", "4"],
-    );
+    let mut cluster =
+        TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "4", "--racks", "4"]);
     fs::write(cluster.scratch("note"), "copied\n").unwrap();
     cluster.ok("secret set door note");
     cluster.run_redis("kv", "--copy note:/note --secret door:/key --env COLOUR=teal --archive 1h");
@@ -289,21 +286,17 @@ fn local_segments_go_from_a_node_of_0_4_to_ours_and_back() {
 
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn an_upgraded_node_that_could_not_run_a_program_says_so_while_that_still_serves() {
-    let mut cluster = TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "3"]);
+fn upgraded_nodes_that_could_not_run_a_program_say_so() {
+    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
     crate::moves::prepare(&cluster, "echo 'echo 1 > /proc/sys/kernel/modify_ldt; /segmented 7000' > start");
     cluster.ok(&format!("run old {} --copy start:/start -- sh /start", segments::copy_of_server(&cluster)));
     let client = segments::checking_client(&cluster, "old");
-    let backup = cluster.await_state("old", State::Protected).backups[0];
-
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for daemon in (1..=3).map(Machine::Control).chain([machine(backup)]) {
-        stop(&cluster, daemon);
-        cluster.ok(&format!("dev fault restart {daemon}"));
-    }
-    let says_why = |reason: &String| reason.contains("understudy node --allow-modify-ldt");
-    let status = await_value(|| cluster.status("old"), |it| it.reason.as_ref().is_some_and(says_why));
-    assert!(status.state != State::Protected && !status.backups.contains(&backup), "{status:?}");
     client.await_more();
     client.assert_unharmed();
+
+    upgrade(&mut cluster, Release::V0_3, &[]);
+    let says_why = |reason: &String| reason.contains("understudy node --allow-modify-ldt");
+    let reason = || cluster.lab.status_of("old").ok().and_then(|it| it.reason);
+    await_value(reason, |reason| reason.as_ref().is_some_and(says_why));
+    assert_eq!(cluster.status("old").exit_status, None);
 }

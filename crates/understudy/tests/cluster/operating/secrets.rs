@@ -7,9 +7,8 @@ use control::health::State;
 use control::keyring::{ISSUED_FILE, SAVED_FILE};
 use lab::dev::{Layout, Machine};
 
-use super::releases::Release;
-use super::stop;
-use crate::harness::{TestCluster, Turn, UNDERSTUDY, await_value};
+use super::releases::{Release, upgrade};
+use crate::harness::{TestCluster, Turn, await_value};
 use crate::lost_etcd;
 
 /// No four letters of it recur, so compression leaves it as it is.
@@ -120,17 +119,13 @@ fn values_are_shown_only_if_asked_for_and_a_reference_stands_for_each() {
 
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
-fn the_specs_of_0_3_are_sealed_once_no_daemon_can_go_back_and_outlast_the_loss_of_their_key() {
+fn the_specs_of_0_3_are_sealed_by_the_upgrade_and_outlast_the_loss_of_their_key() {
     const DATABASE: &str = "member/snap/db";
     let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
     cluster.ok(&format!("run app -e PASSWORD={SECRET}-1 -- sleep 600"));
     cluster.ok(&format!("update app -e PASSWORD={SECRET}-2"));
     cluster.ok("backup app --to vault");
     await_value(|| in_etcd(&cluster, DATABASE), |files| files.lines().count() == 3);
-    let restart = |cluster: &TestCluster, daemon: Machine| {
-        stop(cluster, daemon);
-        cluster.ok(&format!("dev fault restart {daemon}"));
-    };
     let print_and_apply = |cluster: &TestCluster| {
         let printed = eventually(cluster, "spec");
         assert!(!printed.contains(SECRET), "{printed}");
@@ -139,25 +134,11 @@ fn the_specs_of_0_3_are_sealed_once_no_daemon_can_go_back_and_outlast_the_loss_o
         printed
     };
 
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for daemon in CONTROL_DAEMONS {
-        print_and_apply(&cluster);
-        restart(&cluster, daemon);
-    }
-    await_value(|| eventually(&cluster, "spec"), |printed| printed.contains("PASSWORD="));
-    // While a node is of 0.3, the control daemons may go back too.
+    cluster.ok(&format!("update app -e PASSWORD={SECRET}-3"));
     cluster.await_state("app", State::Protected);
-    write(&cluster, "fleet", &format!("app -e PASSWORD={SECRET}-3 -- sleep 600"));
-    cluster.ok("apply -f fleet --allow-restart --healthy-for 0");
-    cluster.lab.install(&Release::V0_3.build()).unwrap();
-    CONTROL_DAEMONS.into_iter().for_each(|daemon| restart(&cluster, daemon));
-    assert!(eventually(&cluster, "spec").contains(&format!("{SECRET}-3")));
     lost_etcd::back_up(&cluster);
 
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    for daemon in CONTROL_DAEMONS.into_iter().chain((1..=3).map(Machine::Node)) {
-        restart(&cluster, daemon);
-    }
+    upgrade(&mut cluster, Release::V0_3, &[]);
     await_value(|| in_etcd(&cluster, DATABASE), String::is_empty);
     let printed = print_and_apply(&cluster);
     lost_etcd::restore(&cluster);
