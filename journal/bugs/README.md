@@ -76,6 +76,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`apply` restarted services whose files only had new times](apply-restarts-for-times.md)
 - [One backup with a clock that was ahead hid all later ones from `restore --at`](backup-from-the-future.md)
 - [A backup that was taken during a restart restored a service that stayed down](backup-of-a-dying-program.md)
+- [A closed pipe stopped commands halfway, and `recover` then ended with success](closed-pipe.md)
 - [Commands that misled, did nothing, or waited in vain](commands-that-mislead.md)
 - [`cp` out changed the targets of symbolic links](copied-link-is-tidied.md)
 - [After `update --user`, the program could not read its own copies](copies-keep-the-old-user.md)
@@ -122,6 +123,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`reclaim --keep` said "is kept", and then deleted the service](keep-finishes-a-removal.md)
 - [`backup --keep` deleted the only good backups](keep-prunes-the-good-backups.md)
 - [What an `exec` had left running kept a dead service `protected`](leftover-of-an-exec.md)
+- [A long `--connect-to` ended replicas, and made writes that etcd refused](long-connect-to.md)
 - [For seconds after etcd was wiped, a service passed for removed](lost-service-passes-for-removed.md)
 - [After `--memory` was lowered, no replica could load its store](lowered-memory-limit.md)
 - [The guide's reboot, run as a script, took two nodes down at once](maintenance-done-too-soon.md)

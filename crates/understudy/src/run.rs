@@ -131,6 +131,11 @@ impl Policies {
         spec.standby = self.standby.or(spec.standby).filter(|it| it.as_str() != "none");
         spec.stop_command = self.stop_cmd.clone().or(spec.stop_command.take()).filter(|it| it != "none");
         spec.reload = self.reload.or(spec.reload).filter(|it| *it != 0);
+        let (named, most) = (self.connect_to.len(), wire::Destination::MOST);
+        anyhow::ensure!(
+            named <= most,
+            "--connect-to names {named} destinations, and a service has at most {most}: join them into networks, such as 10.1.0.0/16"
+        );
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }

@@ -20,7 +20,7 @@ fn copy_of(folder: &str) -> TempDir {
     copy
 }
 
-fn assert_is_whole(export: impl Read) {
+fn assert_is_whole(export: std::fs::File) {
     let scratch = tempfile::tempdir().unwrap();
     let (blobs, state) =
         (BlobStore::open(&scratch.path().join("blobs")).unwrap(), scratch.path().join("state"));

@@ -1,7 +1,7 @@
 //! What the daemon and a replica process say to each other, over a socket pair. No request waits on it.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
@@ -26,9 +26,15 @@ use wire::{Delegation, GatewayId, NodeId, ServiceId, Term};
 
 use crate::Config;
 
-const MAX_MESSAGE: usize = 64 << 10;
-/// A longer order goes in a file, since a few of them would fill the queue.
-const MAX_QUEUED_ORDER: usize = 8 << 10;
+/// A longer message goes in a file in memory.
+const LONGEST_PLAIN: usize = 64 << 10;
+/// So does a longer one whose sender can't wait, since a few of them would fill the queue.
+const LONGEST_QUEUED: usize = 8 << 10;
+/// What comes with such a file. This byte alone encodes no message.
+const ENCLOSED: [u8; 1] = [u8::MAX];
+/// The most that a daemon reads for a replica. A placement with all of its destinations is the longest.
+const LONGEST_NOTICE: u64 = 1 << 20;
+const _: () = assert!(2 * model::Destination::MOST * model::Destination::LONGEST <= LONGEST_NOTICE as usize);
 /// The most hashes, and bytes of log, that one message carries.
 pub const MAX_BLOBS: usize = 1024;
 pub const MAX_LOG: usize = 16 << 10;
@@ -86,8 +92,6 @@ pub enum Order {
         sending: bool,
         receiving: bool,
     },
-    /// Comes with a file that holds the real order: see [`Channel::try_order`].
-    Enclosed,
     /// The machine is about to stop.
     Resign,
     /// It stops once this replica has left.
@@ -262,27 +266,9 @@ impl Channel {
         self.send_with(message, file, SendFlags::DONTWAIT)
     }
 
-    /// As [`Self::try_send`], for an order of any size.
-    pub fn try_order(&self, order: &Order) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(order).map_err(io::Error::other)?;
-        if bytes.len() <= MAX_QUEUED_ORDER {
-            return self.try_send(order, None);
-        }
-        let file = File::from(shortage::outlast(|| rustix::fs::memfd_create("order", MemfdFlags::CLOEXEC))?);
-        shortage::outlast(|| file.write_all_at(&bytes, 0))?;
-        self.try_send(&Order::Enclosed, Some(file.as_fd()))
-    }
-
-    /// The other end of [`Self::try_order`].
+    /// As [`Self::try_receive`], for a replica. It trusts its daemon, whose lists may have any length.
     pub fn next_order(&self) -> io::Result<Option<(Order, Option<OwnedFd>)>> {
-        match self.try_receive()? {
-            Some((Order::Enclosed, Some(file))) => {
-                let (mut file, mut bytes) = (File::from(file), Vec::new());
-                shortage::outlast(|| file.read_to_end(&mut bytes))?;
-                Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, None)))
-            }
-            other => Ok(other),
-        }
+        self.receive_up_to(u64::MAX)
     }
 
     fn send_with(
@@ -292,26 +278,40 @@ impl Channel {
         flags: SendFlags,
     ) -> io::Result<()> {
         let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
-        if bytes.len() > MAX_MESSAGE {
+        let can_wait = file.is_some() || !flags.contains(SendFlags::DONTWAIT);
+        if bytes.len() <= if can_wait { LONGEST_PLAIN } else { LONGEST_QUEUED } {
+            return self.send_bytes(&bytes, file, flags);
+        } else if file.is_some() {
             return Err(Errno::MSGSIZE.into());
         }
+        let file =
+            File::from(shortage::outlast(|| rustix::fs::memfd_create("message", MemfdFlags::CLOEXEC))?);
+        shortage::outlast(|| file.write_all_at(&bytes, 0))?;
+        self.send_bytes(&ENCLOSED, Some(file.as_fd()), flags)
+    }
+
+    fn send_bytes(&self, bytes: &[u8], file: Option<BorrowedFd>, flags: SendFlags) -> io::Result<()> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         if file.is_some() {
             control.push(SendAncillaryMessage::ScmRights(file.as_slice()));
         }
         let flags = flags | SendFlags::NOSIGNAL;
-        let mut send = || rustix::net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, flags);
+        let mut send = || rustix::net::sendmsg(&self.0, &[IoSlice::new(bytes)], &mut control, flags);
         shortage::outlast(|| retry_on_intr(&mut send))?;
         Ok(())
     }
 
     /// The next message if one is waiting, and the descriptor that came with it.
     pub fn try_receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Option<OwnedFd>)>> {
+        self.receive_up_to(LONGEST_NOTICE)
+    }
+
+    fn receive_up_to<T: DeserializeOwned>(&self, longest: u64) -> io::Result<Option<(T, Option<OwnedFd>)>> {
         let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK | RecvFlags::TRUNC;
         let mut bytes = match rustix::net::recv(&self.0, &mut [0u8; 0], peek) {
             Ok((_, 0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok((_, length)) if length > MAX_MESSAGE => return Err(Errno::MSGSIZE.into()),
+            Ok((_, length)) if length > LONGEST_PLAIN => return Err(Errno::MSGSIZE.into()),
             // Zeros may have no memory yet, and the message would be lost if the host had none to give.
             Ok((_, length)) => vec![u8::MAX; length],
             Err(Errno::AGAIN) => return Ok(None),
@@ -325,10 +325,13 @@ impl Channel {
             &mut control,
             RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT,
         )?;
-        let file = control.drain().find_map(|message| match message {
+        let mut file = control.drain().find_map(|message| match message {
             RecvAncillaryMessage::ScmRights(mut files) => files.next(),
             _ => None,
         });
+        if let Some(enclosed) = file.take_if(|_| bytes == ENCLOSED) {
+            bytes = read_enclosed(enclosed.into(), longest)?;
+        }
         Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, file)))
     }
 
@@ -348,6 +351,17 @@ impl Channel {
     }
 }
 
+/// It is read by position, so a pipe or a socket fails at once.
+fn read_enclosed(file: File, longest: u64) -> io::Result<Vec<u8>> {
+    let length = file.metadata()?.len();
+    if length > longest {
+        return Err(Errno::MSGSIZE.into());
+    }
+    let mut bytes = vec![0; length as usize];
+    shortage::outlast(|| file.read_exact_at(&mut bytes, 0))?;
+    Ok(bytes)
+}
+
 impl From<OwnedFd> for Channel {
     fn from(socket: OwnedFd) -> Self {
         Self(socket)
@@ -357,5 +371,38 @@ impl From<OwnedFd> for Channel {
 impl AsFd for Channel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pair() -> (Channel, Channel) {
+        Channel::pair().map(|(ours, theirs)| (ours, theirs.into())).unwrap()
+    }
+
+    #[test]
+    fn a_long_message_passes_either_way_and_only_a_replicas_is_bounded() {
+        let (daemon, replica) = pair();
+        for length in [0, LONGEST_QUEUED, LONGEST_PLAIN, LONGEST_NOTICE as usize - 8] {
+            replica.send(&Notice::Failed("x".repeat(length))).unwrap();
+            let received = daemon.try_receive().unwrap();
+            assert!(matches!(received, Some((Notice::Failed(text), None)) if text.len() == length));
+        }
+        replica.send(&Notice::Failed("x".repeat(LONGEST_NOTICE as usize))).unwrap();
+        assert!(daemon.try_receive::<Notice>().is_err());
+
+        let order = Order::FromGateway("g1".parse().unwrap(), vec![7; 2 * LONGEST_NOTICE as usize]);
+        daemon.try_send(&order, None).unwrap();
+        let received = replica.next_order().unwrap();
+        assert!(matches!(received, Some((Order::FromGateway(_, bytes), None)) if bytes.len() == 2 << 20));
+    }
+
+    #[test]
+    fn a_pipe_in_the_place_of_the_file_keeps_nobody_waiting() {
+        let ((daemon, replica), (reader, _writer)) = (pair(), io::pipe().unwrap());
+        replica.send_bytes(&ENCLOSED, Some(reader.as_fd()), SendFlags::empty()).unwrap();
+        assert!(daemon.try_receive::<Notice>().is_err());
     }
 }

@@ -19,6 +19,11 @@ pub struct Destination {
 }
 
 impl Destination {
+    /// For one service. Its record has them twice, and one write to etcd has that record once for each of its nodes.
+    pub const MOST: usize = 10_000;
+    /// As a string in JSON.
+    pub const LONGEST: usize = r#""255.255.255.255/31:65534-65535","#.len();
+
     pub fn contains(&self, address: SocketAddrV4) -> bool {
         self.network.contains(address.ip()) && self.ports.contains(&address.port())
     }

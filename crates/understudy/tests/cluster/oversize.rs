@@ -70,3 +70,40 @@ fn an_etcd_that_was_full_takes_writes_again() {
     await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
     await_value(|| cluster.command("run app -- sleep 600").status().unwrap(), |status| status.success());
 }
+
+fn destinations(count: usize) -> String {
+    String::from_iter((0..count).map(|it| format!(" --connect-to 198.18.{}.{}:443", it / 250, it % 250 + 1)))
+}
+
+#[test]
+fn the_longest_lists_of_destinations_start_and_move_and_a_longer_one_is_refused() {
+    const SERVICES: usize = 7;
+    let cluster = TestCluster::with(Layout { nodes: 4, racks: 4, ..Layout::default() });
+    let write = |count| {
+        let lines = (0..SERVICES).map(|it| format!("s{it}{} -- sleep 600\n", destinations(count)));
+        std::fs::write(cluster.scratch("fleet"), String::from_iter(lines)).unwrap();
+    };
+    write(wire::Destination::MOST + 1);
+    cluster.refused("apply -f fleet", "at most 10000");
+    assert!(cluster.services().is_empty());
+    write(wire::Destination::MOST);
+    cluster.ok("apply -f fleet");
+
+    // A node without etcd hears of each new placement only from its replica's peers.
+    let before = cluster.await_state("s0", State::Protected);
+    let [deaf, drained] = [0, 1].map(|it| before.backups[it]);
+    let process = cluster.supervisor("s0", deaf);
+    cluster
+        .lab
+        .partition(&[crate::harness::machine(deaf).to_string().parse().unwrap()], &["etcd".parse().unwrap()])
+        .unwrap();
+    let mut drain = cluster.command(&format!("drain {drained}")).spawn().unwrap();
+    await_value(|| cluster.status("s0").members, |members| !members.contains(&drained));
+    cluster.lab.heal_all().unwrap();
+    assert!(drain.wait().unwrap().success());
+    assert_eq!(cluster.supervisor("s0", deaf), process);
+    for daemon in (1..=3).map(Machine::Control) {
+        let log = std::fs::read_to_string(cluster.lab.folder(daemon).join("log")).unwrap();
+        assert!(!log.contains("too large"), "{log}");
+    }
+}

@@ -10,13 +10,11 @@ use records::{Claim, Machine, RecordState, Tombstone};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
+use super::transactions::{Transactions, Write, delete, put, put_each};
 use crate::fleet::{CommandId, Fleet, Maintenance, Service, SpecDigest};
 use crate::keyring::Key;
 use crate::sites::Ledger;
 use crate::store::{self, keys};
-
-/// etcd takes 128 operations in a transaction, and one is the plan's.
-pub const MAX_WRITES: usize = 127;
 
 /// The value at [`keys::PLAN`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,19 +36,19 @@ pub struct Changes {
     pub plan: Plan,
     signer: Credentials,
     sealing_key: Option<Key>,
-    transactions: Vec<Vec<TxnOp>>,
+    transactions: Transactions,
     /// The fleet still shows them, and they need their specs no more.
     removed: BTreeSet<ServiceId>,
 }
 
 impl Changes {
     pub fn new(plan: Plan, signer: Credentials, sealing_key: Option<Key>) -> Self {
-        Self { plan, signer, sealing_key, transactions: Vec::new(), removed: BTreeSet::new() }
+        Self { plan, signer, sealing_key, transactions: Transactions::default(), removed: BTreeSet::new() }
     }
 
     pub fn put_spec(&mut self, digest: &SpecDigest, spec: &ServiceSpec) -> Result<()> {
-        // It may be all that a transaction can hold.
-        self.transactions.push(vec![store::put_spec(digest, spec, self.sealing_key.as_ref())?]);
+        let key = keys::spec(digest);
+        self.step(vec![Write::of_bytes(&key, store::pack_spec(&key, spec, self.sealing_key.as_ref())?)]);
         Ok(())
     }
 
@@ -68,12 +66,12 @@ impl Changes {
 
     /// A service that was taken over goes live with the entry in its ledger, or not at all.
     pub fn put_taken_over(&mut self, fleet: &Fleet, service: &Service, site: SiteName, ledger: Ledger) {
-        let entry = store::put(&keys::TAKEOVERS.key(Ledger::key(site, service.name)), &ledger);
+        let entry = put(&keys::TAKEOVERS.key(Ledger::key(site, service.name)), &ledger);
         self.step([self.writes_of(fleet, service), vec![entry]].concat());
     }
 
     pub fn put_ledger(&mut self, site: SiteName, name: ServiceName, ledger: Ledger) {
-        self.step(vec![store::put(&keys::TAKEOVERS.key(Ledger::key(site, name)), &ledger)]);
+        self.step(vec![put(&keys::TAKEOVERS.key(Ledger::key(site, name)), &ledger)]);
     }
 
     /// Writes only the plan. No later decision is then made from a view that lacks what was written before.
@@ -82,16 +80,16 @@ impl Changes {
     }
 
     pub fn note_command(&mut self, command: CommandId) {
-        self.step(vec![store::put(keys::COMMAND, &command)]);
+        self.step(vec![put(keys::COMMAND, &command)]);
     }
 
-    fn writes_of(&self, fleet: &Fleet, service: &Service) -> Vec<TxnOp> {
+    fn writes_of(&self, fleet: &Fleet, service: &Service) -> Vec<Write> {
         let mut service = self.signed(service.clone());
         // Whichever way it has come to be live, as by `reclaim`, no restore is under way any more.
         service.history.restore.take_if(|_| service.placement.standing.state == RecordState::Live);
         let service = &service;
         let copies = service.holders().map(|node| keys::assignment(node, service.id));
-        let mut writes = store::put_each([keys::SERVICES.key(service.id)].into_iter().chain(copies), service);
+        let mut writes = put_each([keys::SERVICES.key(service.id)].into_iter().chain(copies), service);
         // Every node watches the roster, so a mere move is left out. Release 0.1 kept only addresses there.
         let is_only_moved =
             fleet.services.get(&service.id).is_some_and(|Service { placement: earlier, .. }| {
@@ -100,11 +98,11 @@ impl Changes {
                     && wire::covers_whole_record(earlier.signature.as_ref())
             });
         if !service.is_pending() && (!is_only_moved || fleet.disputes.contains_key(&service.id)) {
-            writes.push(store::put(&keys::ROSTER.key(service.id), &service.record().claim()));
+            writes.push(put(&keys::ROSTER.key(service.id), &service.record().claim()));
         }
         let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
         let former = earlier.filter(|node| !service.is_held_by(*node));
-        writes.extend(former.map(|node| store::delete(&keys::assignment(node, service.id))));
+        writes.extend(former.map(|node| delete(&keys::assignment(node, service.id))));
         writes
     }
 
@@ -135,50 +133,50 @@ impl Changes {
         self.step(Vec::new());
     }
 
-    fn withdrawal(tombstone @ &Claim { id, address, .. }: &Claim, left: Tombstone) -> [TxnOp; 3] {
+    fn withdrawal(tombstone @ &Claim { id, address, .. }: &Claim, left: Tombstone) -> [Write; 3] {
         [
-            store::put(&keys::REMOVED.key(id), &left),
-            store::put(&keys::ROSTER.key(id), tombstone),
-            store::put(&keys::VACATED.key(id), &address),
+            put(&keys::REMOVED.key(id), &left),
+            put(&keys::ROSTER.key(id), tombstone),
+            put(&keys::VACATED.key(id), &address),
         ]
     }
 
     /// `chosen` is the copy from which a recovery goes on.
-    fn removal_of(service: &Service, chosen: Option<Surviving>) -> Vec<TxnOp> {
+    fn removal_of(service: &Service, chosen: Option<Surviving>) -> Vec<Write> {
         let generation = service.placement.generation;
         let left = match chosen {
             Some(chosen) => Tombstone::Recovered { generation, chosen },
             None => Tombstone::GivenUp { generation, is_given_up: true },
         };
         let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim(), left);
-        let mut writes = vec![store::delete(&keys::SERVICES.key(service.id)), tombstone];
+        let mut writes = vec![delete(&keys::SERVICES.key(service.id)), tombstone];
         if !service.is_pending() {
             writes.extend([claim, address]);
         }
-        writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
+        writes.extend(service.holders().map(|node| delete(&keys::assignment(node, service.id))));
         writes
     }
 
     /// Takes a service that etcd has lost off the nodes' rosters. Only a key that was there is seen to go.
     pub fn strike_off(&mut self, id: ServiceId, address: Ipv4Addr) {
-        let (key, tombstone) =
-            (keys::ROSTER.key(id), store::put(&keys::REMOVED.key(id), &Tombstone::OF_ADDRESS));
-        self.transactions.extend([vec![store::put(&key, &address)], vec![store::delete(&key), tombstone]]);
+        let (key, tombstone) = (keys::ROSTER.key(id), put(&keys::REMOVED.key(id), &Tombstone::OF_ADDRESS));
+        self.transactions.begin_with(vec![put(&key, &address)]);
+        self.transactions.begin_with(vec![delete(&key), tombstone]);
     }
 
     /// For a service that etcd has lost, and that another record replaces.
     pub fn put_tombstone(&mut self, id: ServiceId, generation: u64) {
-        self.step(vec![store::put(&keys::REMOVED.key(id), &Tombstone::UpTo { generation })]);
+        self.step(vec![put(&keys::REMOVED.key(id), &Tombstone::UpTo { generation })]);
     }
 
     /// For an entry that has done its work.
     pub fn delete(&mut self, key: &str) {
-        self.step(vec![store::delete(key)]);
+        self.step(vec![delete(key)]);
     }
 
     /// For a service that has outlived the removal of an older record.
     pub fn revoke_tombstone(&mut self, service: &Service) {
-        self.step([keys::REMOVED, keys::VACATED].map(|it| store::delete(&it.key(service.id))).into());
+        self.step([keys::REMOVED, keys::VACATED].map(|it| delete(&it.key(service.id))).into());
     }
 
     pub fn release_specs_given_up(&mut self, fleet: &Fleet, before: &Service, after: &Service) {
@@ -193,47 +191,46 @@ impl Changes {
             .values()
             .filter(|other| other.id != service.id && !self.removed.contains(&other.id));
         if others.flat_map(Service::specs).all(|other| other != spec) {
-            self.step(vec![store::delete(&keys::spec(spec))]);
+            self.step(vec![delete(&keys::spec(spec))]);
         }
     }
 
     /// For [`keys::DRAINS`] and [`keys::CORDONS`].
     pub fn set_mark(&mut self, folder: &keys::Folder, node: NodeId, is_marked: bool) {
         let key = folder.key(node);
-        self.step(vec![if is_marked { store::put(&key, &()) } else { store::delete(&key) }]);
+        self.step(vec![if is_marked { put(&key, &()) } else { delete(&key) }]);
     }
 
     pub fn set_maintenance(&mut self, node: NodeId, maintenance: Option<Maintenance>) {
         let key = keys::MAINTENANCE.key(node);
-        self.step(vec![maintenance.map_or_else(|| store::delete(&key), |it| store::put(&key, &it))]);
+        self.step(vec![maintenance.map_or_else(|| delete(&key), |it| put(&key, &it))]);
     }
 
     pub fn put_taken(&mut self, site: model::SiteName, names: &BTreeSet<wire::ServiceName>) {
-        self.step(vec![store::put(&keys::TAKEN.key(site), names)]);
+        self.step(vec![put(&keys::TAKEN.key(site), names)]);
     }
 
     pub fn set_network(&mut self, network: ipnet::Ipv4Net, is_there: bool) {
         let key = keys::NETWORKS.key(network);
-        self.step(vec![if is_there { store::put(&key, &()) } else { store::delete(&key) }]);
+        self.step(vec![if is_there { put(&key, &()) } else { delete(&key) }]);
     }
 
     pub fn forget_node(&mut self, node: NodeId) {
         let folders = [keys::NODES, keys::DRAINS, keys::CORDONS, keys::MAINTENANCE];
-        self.forget(Machine::Node(node), folders.map(|it| store::delete(&it.key(node))));
+        self.forget(Machine::Node(node), folders.map(|it| delete(&it.key(node))));
     }
 
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
-        let writes =
-            [store::delete(&keys::GATEWAYS.key(gateway)), store::put(&keys::FORGOTTEN.key(gateway), &())];
+        let writes = [delete(&keys::GATEWAYS.key(gateway)), put(&keys::FORGOTTEN.key(gateway), &())];
         self.forget(Machine::Gateway(gateway), writes);
     }
 
-    fn forget(&mut self, machine: Machine, writes: impl IntoIterator<Item = TxnOp>) {
-        self.step(keys::said_by(machine).iter().map(|key| store::delete(key)).chain(writes).collect());
+    fn forget(&mut self, machine: Machine, writes: impl IntoIterator<Item = Write>) {
+        self.step(keys::said_by(machine).iter().map(|key| delete(key)).chain(writes).collect());
     }
 
     pub fn into_transactions(self) -> impl Iterator<Item = Vec<TxnOp>> {
-        self.transactions.into_iter().map(move |mut writes| {
+        self.transactions.into_operations().map(move |mut writes| {
             writes.push(store::put(keys::PLAN, &self.plan));
             writes
         })
@@ -248,10 +245,7 @@ impl Changes {
         service
     }
 
-    fn step(&mut self, writes: Vec<TxnOp>) {
-        match self.transactions.last_mut() {
-            Some(last) if last.len() + writes.len() <= MAX_WRITES => last.extend(writes),
-            _ => self.transactions.push(writes),
-        }
+    fn step(&mut self, writes: Vec<Write>) {
+        self.transactions.add(writes);
     }
 }

@@ -52,7 +52,17 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                     false => Vec::new(),
                 })
             });
-            for service in decided.await? {
+            let placed = match decided.await {
+                Ok(placed) => placed,
+                // To connect anew would lose the timers, and call the roll of all nodes.
+                Err(failure) => {
+                    view.keep_up().await?;
+                    tracing::warn!("a pass has failed, and is repeated: {failure:#}");
+                    sleep(TICK).await;
+                    continue;
+                }
+            };
+            for service in placed {
                 let placement = service.placement;
                 tracing::info!(service = %service.name, ?placement.members, ?placement.leaving, ?placement.hand_to, ?service.stand_in, "placed");
             }

@@ -34,6 +34,7 @@ mod revisions;
 mod secrets;
 mod sites;
 mod titles;
+mod transactions;
 mod upkeep;
 mod view;
 

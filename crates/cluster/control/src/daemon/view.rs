@@ -103,6 +103,15 @@ impl View {
         self.reach(latest.context("etcd is not answering")??).await
     }
 
+    /// The same, for as long as the view keeps moving. If it doesn't, or etcd doesn't answer, the contact is lost.
+    pub async fn keep_up(&self) -> Result<()> {
+        let (latest, mut mirror) = (self.session.revision_of(keys::PLAN).await?, self.mirror.clone());
+        while mirror.borrow_and_update().plan_revision < latest {
+            timeout(store::CALL_TIMEOUT, mirror.changed()).await.context("etcd's watch stands still")??;
+        }
+        Ok(())
+    }
+
     /// Carries out what `decide` asks for, provided that `guard` holds and the plan is still the one that
     /// it saw. If another daemon got in first, `decide` is asked again.
     pub async fn change<T>(

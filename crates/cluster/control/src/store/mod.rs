@@ -25,7 +25,8 @@ use wire::{Credentials, Role, ServiceSpec};
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
 use crate::keyring::{Key, Keyring};
-use values::{compress, decode, encode};
+pub(crate) use values::encode;
+use values::{compress, decode};
 pub use watch::{Change, Watch};
 
 /// Long enough to give up on a dead member and renew through the next.
@@ -35,9 +36,11 @@ const RENEW_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Connecting takes several round trips, and a handshake that is given up has cost a busy etcd as much as any.
 /// So each time that every member was too slow, the next tries have twice as long, up to this.
 const LONGEST_CONNECT: Duration = Duration::from_secs(6);
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The largest value that etcd is set to take: more than any command line and environment.
 pub const LARGEST_VALUE: usize = 10 << 20;
+/// That includes the keys, the guards and the plan that are written with it.
+const BESIDE_A_VALUE: usize = 4 << 10;
 
 /// etcd keeps a thousand revisions, and so many of this size take an eighth of its room.
 pub const LARGEST_REPORTS: usize = 1 << 20;
@@ -233,19 +236,14 @@ pub fn put(key: &str, value: &impl Serialize) -> TxnOp {
     TxnOp::put(key, encode(value), None)
 }
 
-pub fn put_each(keys: impl Iterator<Item = String>, value: &impl Serialize) -> Vec<TxnOp> {
-    let value = encode(value);
-    keys.map(|key| TxnOp::put(key, value.clone(), None)).collect()
-}
-
 /// All of it is sealed, since a command may have a password as well as an environment may.
-pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec, sealing_key: Option<&Key>) -> Result<TxnOp> {
-    let (name, mut packed) = (keys::spec(digest), lz4_flex::compress_prepend_size(&encode(spec)));
+pub(crate) fn pack_spec(name: &str, spec: &ServiceSpec, sealing_key: Option<&Key>) -> Result<Vec<u8>> {
+    let mut packed = lz4_flex::compress_prepend_size(&encode(spec));
     if let Some(key) = sealing_key {
-        packed = key.seal(&name, packed);
+        packed = key.seal(name, packed);
     }
-    ensure!(packed.len() < LARGEST_VALUE, "the command and its environment are too long");
-    Ok(TxnOp::put(name, packed, None))
+    ensure!(packed.len() + BESIDE_A_VALUE <= LARGEST_VALUE, "the command and its environment are too long");
+    Ok(packed)
 }
 
 fn open_spec(key: &str, value: &[u8], ring: &Keyring) -> Result<ServiceSpec> {

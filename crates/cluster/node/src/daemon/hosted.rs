@@ -131,7 +131,7 @@ impl Line {
 
     /// A process that can't be told things would act on stale knowledge, so it is replaced.
     pub fn tell(&self, order: &Order) {
-        if self.channel.try_order(order).is_err() {
+        if self.channel.try_send(order, None).is_err() {
             self.kill();
         }
     }

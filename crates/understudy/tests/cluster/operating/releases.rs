@@ -89,7 +89,7 @@ pub fn upgrade(cluster: &mut TestCluster, from: Release, in_memory: &[&str]) {
     }
 }
 
-fn await_lost_memory(cluster: &TestCluster, name: &str) {
+pub fn await_lost_memory(cluster: &TestCluster, name: &str) {
     let reason = || cluster.lab.status_of(name).map(|it| it.reason.unwrap_or_default());
     await_value(reason, |reason| reason.as_ref().is_ok_and(|it| it.contains("memory"))).unwrap();
 }
