@@ -38,7 +38,9 @@ impl Credentials {
         let issuer =
             Issuer::new(params(&node.common_name(), own.expiry()), KeyPair::from_pem(own.key_pem())?);
         let name = format!("{service}{SERVICES}");
-        let certificate = holder_params(&name, [node.dns_name(), name.clone()], own.expiry())?;
+        let mut certificate = holder_params(&name, [node.dns_name(), name.clone()], own.expiry())?;
+        // This machine's clock may be ahead. The node's own certificate says from when the chain holds.
+        certificate.not_before = std::time::SystemTime::UNIX_EPOCH.into();
         Ok(Delegation {
             authority_pem: own.authority_pem().to_owned(),
             chain_pem: certificate.signed_by(&key, &issuer)?.pem() + own.certificate_pem(),
@@ -169,4 +171,23 @@ impl ServerCertVerifier for ReplicaVerifier {
     }
 
     verify_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    use super::*;
+    use crate::{Authority, Identity, Role};
+
+    #[test]
+    fn a_replicas_certificate_does_not_depend_on_its_machines_clock() {
+        let node =
+            Authority::generate().unwrap().issue(Identity::new(Role::Node, "n1").unwrap(), &[]).unwrap();
+        let chain = node.delegate(ServiceId(1)).unwrap().chain_pem;
+        let first = CertificateDer::from_pem_slice(chain.as_bytes()).unwrap();
+        // The start of its validity, as DER has it.
+        assert!(first.windows(13).any(|it| it == b"700101000000Z"));
+    }
 }

@@ -1,3 +1,0 @@
-//! What daemons of earlier releases say.
-
-pub(crate) mod protocol6;
