@@ -249,6 +249,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 
 - [A recovery went ahead beside a majority that the gateways heard](asker-evicts-the-primary.md)
 - [Two backups each stood aside for the other, and no election ended](both-stand-aside.md)
+- [A replica that started while its clock was over a day ahead stayed shut out](certificate-from-the-future.md)
 - [`--cpus` slowed the loading and copying of an image](cpu-limit-slows-loading.md)
 - [A rally waited for a pledge that could never come](crossed-rallies.md)
 - [A replica that began before its volume was mounted disowned that volume](empty-replica-disowns-its-disk.md)
@@ -340,11 +341,13 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 
 - [A gateway that came back brought requests that their clients had long given up](abandoned-request-comes-late.md)
 - [The primary delivered a request that the program had aborted, after its successor](aborted-request-waits-for-a-gateway.md)
+- [A service's aborted write could follow its newer one on a pooled connection](aborted-write-behind-a-pooled-one.md)
 - [A failover turned an answer into a bare reset](answer-before-a-reset.md)
 - [An answer before a close was cut at the first window](answer-cut-at-a-close.md)
 - [`--connect-to` stayed open to any UDP server that had answered](answer-makes-a-client.md)
 - [With `--connect-to`, answers went to a gateway that forbade them](answers-through-the-wrong-gateway.md)
 - [A gateway's fault had a service's call served twice](call-served-twice.md)
+- [A call to a server with SYN cookies was reset, or lost its first byte](call-to-cookies.md)
 - [A gateway that lost its route failed calls that another could carry](call-without-a-route.md)
 - [A client that paused its reading waited 22 s if a gateway died](closed-window.md)
 - [A gateway that kept crashing stalled clients for up to 112 s](crashing-gateway.md)
@@ -388,6 +391,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A service could open only 28,232 connections a minute to one server](outbound-ports.md)
 - [A server with `poll` reorders a frozen gateway's backlog](poll-behind-a-frozen-gateway.md)
 - [Behind shared gateways, a second machine could end the first's connection](port-clash.md)
+- [A client was locked out of its port, or refused as if two machines had its address](port-locked-out.md)
 - [An unasked ACK ended a half-closed connection](probe-ends-a-half-closed-connection.md)
 - [A probe's answer let an aborted request in behind a newer one](probes-answer.md)
 - [An aborted request undid a write after two handovers in a row](queue-across-handovers.md)

@@ -15,7 +15,6 @@
 #![forbid(unsafe_code)]
 
 mod calls;
-mod compat;
 mod datagrams;
 mod hosts;
 mod link;

@@ -9,7 +9,6 @@ use wire::traffic::{Admitted, Scope};
 use wire::{GatewayId, NodeId};
 
 use crate::Packet;
-use crate::compat::protocol6;
 use crate::routes::Via;
 
 const MAX_UNCONFIRMED: usize = 1024;
@@ -100,12 +99,11 @@ impl<P: Packet> Link<P> {
     /// This gateway, which is `link`, as the way to the clients of `scope`.
     pub fn via(&self, link: LinkId, scope: Scope) -> Via {
         let realm = match scope {
-            Scope::Undeclared => return protocol6::without_realm(link, self.private),
             Scope::SHARED => Realm::Shared,
-            Scope::Private => self.private,
+            Scope::Private | Scope::Undeclared => self.private,
             Scope::Named(hash) => Realm::Named(hash),
         };
-        Via { link, realm, is_unplaced: false }
+        Via { link, realm }
     }
 
     pub fn number(&mut self, now: Moment, packet: P) -> u64 {

@@ -39,10 +39,3 @@ pub(crate) fn without_repeats<P: Packet>(mut packets: Vec<P>) -> Vec<P> {
     packets.reverse();
     packets
 }
-
-/// Whether it is the reset of a request that the program has given up, and may since have replaced.
-pub(crate) fn takes_back(packet: &impl Packet) -> bool {
-    // Of the IP header and TCP's, which our stack makes with no options.
-    const WINDOW: std::ops::Range<usize> = 34..36;
-    is_reset(packet) && packet.bytes().get(WINDOW) == Some(&state::TAKES_BACK.to_be_bytes())
-}

@@ -28,25 +28,17 @@ const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
 pub(crate) struct Via {
     pub link: LinkId,
     pub realm: Realm,
-    /// See [`crate::compat::protocol6`].
-    pub is_unplaced: bool,
 }
 
 impl Via {
     /// Whether other gateways may reach this client too.
     pub fn has_others(self) -> bool {
-        !matches!(self.realm, Realm::Private(_)) || self.is_unplaced
+        !matches!(self.realm, Realm::Private(_))
     }
 
     /// Whether an address means the same machine by both. A gateway that declares a new realm keeps its clients.
     pub fn meets(self, other: Self) -> bool {
         self.realm == other.realm || self.link == other.link
-    }
-
-    /// Whether the one is worth asking about the other's client.
-    pub fn may_meet(self, other: Self) -> bool {
-        self.meets(other)
-            || (self.is_unplaced || other.is_unplaced) && self.has_others() && other.has_others()
     }
 }
 
@@ -93,8 +85,9 @@ struct Route {
 pub(crate) struct Opener {
     pub via: Via,
     pub syn: TcpSeqNumber,
-    /// When it first came.
+    /// When it first came, and when last.
     since: Moment,
+    until: Moment,
     /// The connection's own client has spoken since, so this is another machine's.
     is_second: bool,
     /// It has come only in replays, so its client may have given it up long ago.
@@ -109,9 +102,10 @@ impl Opener {
         !self.is_second && self.via.has_others() && carrier.is_none_or(|it| it.via.meets(self.via))
     }
 
-    /// Whether the carrier's machine may yet show that it has given up the connection, and is this very one.
+    /// Whether the carrier's machine may yet show that it has given up the connection, and is this very one. What
+    /// seems to show a second machine may only have been overtaken on its way, by the SYN.
     fn may_yet_succeed(self, now: Moment, carrier: Via) -> bool {
-        !self.is_second && self.via.may_meet(carrier) && now < self.since + TIME_TO_ANSWER
+        self.via.meets(carrier) && now < self.since + TIME_TO_ANSWER
     }
 
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
@@ -204,7 +198,7 @@ impl Route {
             self.opener.filter(|it| it.syn == syn || now < it.since + 2 * TIME_TO_ANSWER && !it.is_second);
         let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
         let is_replayed = is_repeat && earlier.is_none_or(|it| it.syn != syn || it.is_replayed);
-        self.opener = Some(Opener { via, syn, since, is_second, is_replayed, is_refused: false });
+        self.opener = Some(Opener { via, syn, since, until: now, is_second, is_replayed, is_refused: false });
     }
 
     /// One machine sends nothing of a connection after the SYN of its next. But a gateway may bring it later, so it
@@ -221,12 +215,15 @@ impl Route {
 
     /// Whether a reset without an ACK may come from the machine that had the connection. One that has given up a
     /// handshake may say so through any gateway, and can't use that port again until it is believed.
-    fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
+    fn believes_reset(&self, now: Moment, via: Via, start: TcpSeqNumber) -> bool {
         let mut carriers = [self.carrier, self.rival].into_iter().flatten();
-        let is_one_client = self.opener.is_some_and(|it| it.via == via && it.may_succeed(self.carrier));
+        let is_one_client = self.opener.is_some_and(|it| it.via.meets(via) && it.may_succeed(self.carrier));
+        // Another machine that wants the port may have been shown the connection, and resets it too.
+        let may_be_anothers =
+            self.opener.is_some_and(|it| it.via.meets(via) && now < it.until + 2 * TIME_TO_ANSWER);
         // A peer that has lost its end sends nothing else, so it can't show where it is now. If its gateway is
         // forgotten, TCP still knows the realm.
-        let may_have_moved = self.opener.is_none()
+        let may_have_moved = !may_be_anothers
             && self.sent.is_some()
             && self.carrier.is_none_or(|it| it.via.realm == via.realm);
         carriers.any(|it| it.via.link == via.link)
@@ -308,7 +305,7 @@ impl Routes {
     pub fn may_reach(&self, flow: Flow, via: Via, is_forgotten: impl Fn(LinkId) -> bool) -> bool {
         let may_be_renamed = |old: Via| !old.has_others() && !via.has_others() && is_forgotten(old.link);
         let carrier = self.flows.get(&flow).and_then(|route| route.carrier);
-        carrier.is_none_or(|it| it.via.may_meet(via) || may_be_renamed(it.via))
+        carrier.is_none_or(|it| it.via.meets(via) || may_be_renamed(it.via))
     }
 
     /// Whether a segment through `link` may have overtaken what its client has sent through another gateway.
@@ -369,7 +366,7 @@ impl Routes {
         let flow = headers.inbound_flow();
         match headers.tcp {
             Some(segment) if is_bare_reset(segment) => {
-                return self.flows.get(&flow).is_some_and(|it| it.believes_reset(via, segment.start));
+                return self.flows.get(&flow).is_some_and(|it| it.believes_reset(now, via, segment.start));
             }
             Some(segment) if segment.opens() => {
                 self.flows.entry(flow, Route::default).note_syn(now, via, segment.start, came.is_none());
@@ -428,8 +425,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0), is_unplaced: false };
-    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1), is_unplaced: false };
+    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0) };
+    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1) };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');

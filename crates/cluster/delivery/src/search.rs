@@ -211,7 +211,7 @@ impl<P: Packet> Unrouted<P> {
     pub fn guess(&mut self, flow: Flow, via: Via, is_sure: bool) -> Vec<P> {
         let link = via.link;
         let is_wanted = |it: &&mut Waiting<P>| {
-            let may_reach = it.doubted.is_none_or(|carrier| carrier.link != link && carrier.may_meet(via));
+            let may_reach = it.doubted.is_none_or(|carrier| carrier.link != link && carrier.meets(via));
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };

@@ -44,6 +44,13 @@ impl Segment {
     }
 }
 
+/// Whether a service's packet is the reset of a request that its program has given up, and may since have replaced.
+pub fn takes_back(headers: &Headers, packet: &[u8]) -> bool {
+    // Of the IP header and TCP's, which our stack makes with no options.
+    const WINDOW: std::ops::Range<usize> = 34..36;
+    headers.tcp.is_some_and(|it| it.reset) && packet.get(WINDOW) == Some(&state::TAKES_BACK.to_be_bytes())
+}
+
 /// Or a fragment of one.
 pub fn is_datagram(packet: &[u8]) -> bool {
     Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.next_header() == IpProtocol::Udp)

@@ -121,6 +121,11 @@ impl Saved for Stack {
         }
         stack.unsaved.reserve(stack.saved.connections.len());
         stack.routes.reserve(stack.saved.connections.len());
+        for (&id, connection) in stack.saved.connections.iter() {
+            if stack.saved.sockets[id].has_aborted_call() {
+                stack.aborted_calls.insert_loaded(connection.route.peer, id);
+            }
+        }
         for id in stack.saved.sockets.keys().copied().collect::<Vec<_>>() {
             stack.index(id);
         }
@@ -263,6 +268,10 @@ impl Stack {
         let mut unsaved = Unsaved::new(id, connection, &self.saved.buffers);
         unsaved.history = self.saved.histories.get(&id).copied().unwrap_or(unsaved.history);
         unsaved.first_echo = self.saved.timestamps.get(&id).copied();
+        if self.saved.sockets[id].holds_port {
+            let last = self.aborted_calls.ahead_of_newer(connection.route.peer);
+            unsaved.barriers.extend(last.map(|abort| (connection.sent, abort)));
+        }
         self.unsaved.insert(id, unsaved);
         self.drive(id, now, |stream, _| stream.reconsider_window());
     }
@@ -333,7 +342,11 @@ impl Stack {
             news: Ready::empty(),
             ending: None,
         };
+        let end = stream.written();
         let result = act(&mut stream, &mut self.outbox);
+        if socket.holds_port {
+            stream.wait_for_aborted_calls(&mut self.aborted_calls, end);
+        }
         if stream.ending.is_none() && stream.owes_reset() {
             stream.wind_up();
         }
@@ -358,9 +371,7 @@ impl Stack {
             _ => None,
         };
         let deadline = deadline.into_iter().chain(deferred_until).min();
-        let is_held_back =
-            after.state == State::SynSent && self.aborted_calls.holds_back(after.route.peer, id);
-        let is_due = ending.is_none() && stream.has_output() && !is_held_back;
+        let is_due = ending.is_none() && stream.has_output();
         if std::mem::replace(&mut stream.unsaved.is_due, is_due) != is_due {
             let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
             if is_due {

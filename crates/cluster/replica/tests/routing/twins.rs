@@ -3,7 +3,7 @@
 use super::*;
 
 /// Each gateway is then a realm by itself.
-const TWO_REALMS: [Scope; 3] = [APART, Scope::Private, Scope::Undeclared];
+const TWO_REALMS: [Scope; 2] = [APART, Scope::Private];
 const ONE_REALM: [Scope; 2] = [Scope::SHARED, NAMED];
 
 pub fn connected(scope: Scope) -> Bench {
@@ -195,6 +195,9 @@ fn only_what_a_living_connection_sends_after_a_syn_shows_a_second_machine() {
             bench.wait_ms(50);
             bench.service_sends(0, 1, b"", 10);
             segments.iter().for_each(|&(flags, waited)| bring(&mut bench, flags, waited));
+            // The client's reset may be on its way, behind segments that its next SYN has overtaken.
+            bench.service_sends(0, 1, b"", 850);
+            assert!(!bench.edges[1].was_told_taken, "{segments:?}");
             bench.service_sends(0, 1, b"", 10);
             assert_eq!(bench.edges[1].was_told_taken, is_refused, "{segments:?}");
         }
@@ -208,6 +211,8 @@ fn what_a_far_gateway_has_sent_before_the_syn_shows_no_second_machine() {
     bench.edges[0].is_slow = true;
     bench.service_sends(0, 1, b"", 80);
     bring(&mut bench, ACK, 0);
+    bench.edges[0].is_slow = false;
+    bench.wait_ms(900);
     bench.service_sends(0, 1, b"", 10);
     assert!(!bench.edges[1].was_told_taken);
 }
@@ -217,8 +222,34 @@ fn a_replayed_syn_shows_no_second_machine() {
     let mut bench = connected(Scope::SHARED);
     bench.client_sends(1, ACK, 1, 1);
     bring(&mut bench, SYN, 1000);
-    bench.service_sends(0, 1, b"", 100);
+    bench.service_sends(0, 1, b"", 1000);
     bench.client_sends(1, ACK, 1, 1);
     bench.service_sends(0, 1, b"", 10);
     assert!(!bench.edges[0].was_told_taken);
+}
+
+#[test]
+fn a_client_that_wants_its_port_again_may_reset_the_old_connection_through_any_gateway_of_its_realm() {
+    for (scope, is_believed) in
+        [(Scope::SHARED, true), (NAMED, true), (APART, false), (Scope::Private, false)]
+    {
+        let mut bench = connected(scope);
+        bench.client_sends(0, SYN, FAR, 0);
+        assert_eq!(bench.service_sends(0, 1, b"", 10), [1, 0]);
+        assert_eq!(bench.client_sends(1, RESET, 1, 0), is_believed, "{scope:?}");
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_syn_keeps_nobody_from_resetting_its_connection_later() {
+    for mut bench in ONE_REALM.map(connected) {
+        bench.service_sends(1, 1, b"answer", 10);
+        bench.client_sends(0, SYN, 0, 0);
+        bench.service_sends(7, 5, b"", 10);
+        bench.client_sends(0, ACK, 5, 7);
+        bench.service_sends(7, 5, b"more", 10);
+        bench.client_sends(0, ACK, 5, 11);
+        bench.service_sends(11, 5, b"news", 2000);
+        assert!(bench.client_sends(1, RESET, 5, 0));
+    }
 }

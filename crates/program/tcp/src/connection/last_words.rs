@@ -130,7 +130,14 @@ impl Stream<'_> {
 
     /// For what was taken back, only the ACK of everything matters. News of a gap, or of more room, must bring nothing out.
     pub(super) fn input_after_abort(&mut self, segment: &Segment) {
-        if segment.ack == Some(self.connection.next_seq()) && self.next_new().is_none() {
+        if segment.ack != Some(self.connection.next_seq()) {
+            return;
+        }
+        // The rest has waited only for this.
+        if self.awaits_first_ack() {
+            self.input_ack(self.connection.sent, segment);
+        }
+        if self.next_new().is_none() && self.ending.is_none() {
             self.give_up_beyond(self.connection.sent);
             self.abort(Error::ConnectionAborted);
         }

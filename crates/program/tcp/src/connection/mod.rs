@@ -5,6 +5,7 @@
 
 mod attendance;
 mod autotuning;
+mod calling;
 mod congestion;
 mod flight;
 mod input;
@@ -31,6 +32,7 @@ use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
+use crate::aborted_calls::Abort;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment, TIMESTAMPS, Timestamps};
 use crate::socket::Socket;
@@ -58,7 +60,7 @@ pub(crate) struct Connection {
 
     isn: u32,
     acked: i64,
-    sent: i64,
+    pub sent: i64,
     /// The end of the peer's window. It never moves back, so old ACKs can't close it.
     peer_edge: i64,
     largest_peer_window: i64,
@@ -256,6 +258,8 @@ pub(crate) struct Unsaved {
     pub exchange: crate::timing::Exchange,
     /// If it has timestamps, or offers them: what it echoes until its handshake is surely over.
     pub first_echo: Option<u32>,
+    /// Nothing is sent from each of these offsets on, until all calls up to that abort have ended.
+    pub barriers: Vec<(i64, Abort)>,
 }
 
 impl Unsaved {
@@ -285,6 +289,7 @@ impl Unsaved {
             asked_at: None,
             exchange: Default::default(),
             first_echo: None,
+            barriers: Vec::new(),
         }
     }
 
@@ -388,7 +393,7 @@ impl Stream<'_> {
     }
 
     /// The offset after the last byte written, which is where a FIN goes.
-    fn written(&self) -> i64 {
+    pub fn written(&self) -> i64 {
         self.connection.buffer_start() + self.buffers.outgoing(self.id).len() as i64
     }
 }

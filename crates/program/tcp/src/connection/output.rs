@@ -52,7 +52,7 @@ impl Stream<'_> {
         let is_probing = self.unsaved.retries.send_probe(mark);
         if std::mem::take(&mut self.unsaved.is_challenged) || is_probing {
             // An old sequence number draws an ACK, with the peer's present window.
-            emit(&self.segment(Control::None, self.connection.acked - 1, window));
+            emit(&self.segment(Control::None, self.place_of_bare(self.connection.acked - 1), window));
             asked |= is_probing;
         } else if !asked {
             self.remind_later();
@@ -71,7 +71,7 @@ impl Stream<'_> {
     /// A segment that draws an ACK, and that no timer takes notice of.
     pub(super) fn probe(&mut self) -> Segment<'static> {
         let window = self.offer_window();
-        self.segment(Control::None, self.connection.acked - 1, window)
+        self.segment(Control::None, self.place_of_bare(self.connection.acked - 1), window)
     }
 
     /// The offset after all that there is to send, with the SYN and the FIN.
@@ -86,7 +86,7 @@ impl Stream<'_> {
     pub(super) fn next_new(&self) -> Option<Range<i64>> {
         let (connection, flight) = (&self.connection, &self.unsaved.flight);
         let full = connection.sent + i64::from(connection.segment_size);
-        let stream_end = self.stream_end();
+        let stream_end = self.sendable_end();
         let end = full.min(stream_end).min(connection.peer_edge);
         let corked = self.socket.options.cork && self.unsaved.corked_until.is_some();
         let worthwhile = match end {
@@ -130,7 +130,7 @@ impl Stream<'_> {
     fn emit_acks(&mut self, window: u16, already_acked: bool, emit: Emit) {
         let blocks = self.early_blocks();
         let connection = &self.connection;
-        let ack = self.segment(Control::None, connection.sent, window);
+        let ack = self.segment(Control::None, self.place_of_bare(connection.sent), window);
         let mut count = usize::from(already_acked);
         for some in blocks.chunks(ack.sacks.len()).filter(|_| connection.sack) {
             let numbered =

@@ -157,17 +157,19 @@ fn a_gap_in_an_answer_is_filled_and_news_of_room_brings_nothing_out() {
 #[test]
 fn neither_a_gap_nor_a_timer_brings_out_an_aborted_request_again() {
     let (mut script, id) = called();
-    script.write(id, 5000);
+    script.write(id, 6000);
+    script.expect(&[". 1:1001 ack 1"]);
+    script.inject(". 1 ack 1001");
     assert_eq!(script.cut().len(), 5);
     script.release();
     script.write(id, 1);
     abort(&mut script, id);
-    assert_eq!(script.cut(), [". 5001:5002 ack 1"]);
-    script.inject(". 1 ack 1 sack 1001:5001");
+    assert_eq!(script.cut(), [". 6001:6002 ack 1"]);
+    script.inject(". 1 ack 1001 sack 2001:6001");
     script.wait_ms(5000);
     script.expect(&[]);
     assert_eq!(script.wait_for_timer(), Duration::from_secs(1));
-    script.expect(&["R. 5002 ack 1"]);
+    script.expect(&["R. 6002 ack 1"]);
 }
 
 #[test]
@@ -216,11 +218,28 @@ fn a_request_before_an_ordinary_close_is_sent_again_though_a_greeting_was_unread
 /// It has connected from a port of its choice.
 fn called() -> (Script, SocketId) {
     let mut script = Script::listening();
-    let id = call(&mut script);
+    let id = called_from(&mut script, 5000);
+    (script, id)
+}
+
+fn called_from(script: &mut Script, port: u16) -> SocketId {
+    let id = call_from(script, port);
+    script.own_isn = 0;
     script.expect(&["S 0"]);
     script.inject("S. 0 ack 1");
     script.expect(&[". 1 ack 1"]);
-    (script, id)
+    id
+}
+
+/// Cuts and releases an epoch. Returns the port and the length of each of its segments with data.
+fn lengths_by_port(script: &mut Script) -> Vec<(u16, usize)> {
+    let mut all = Vec::new();
+    script.mark = script.stack.transmit(script.now, &mut |packet| {
+        let segment = smoltcp::wire::TcpPacket::new_checked(&packet[20..]).unwrap();
+        all.extend(Some((segment.src_port(), segment.payload().len())).filter(|it| it.1 > 0));
+    });
+    script.release();
+    all
 }
 
 fn aborted_call() -> Script {
@@ -231,8 +250,12 @@ fn aborted_call() -> Script {
 }
 
 fn call(script: &mut Script) -> SocketId {
+    call_from(script, 5000)
+}
+
+fn call_from(script: &mut Script, port: u16) -> SocketId {
     let id = script.stack.open(Protocol::Tcp, Family::V4);
-    script.stack.bind(id, (SERVICE, 5000).into()).unwrap();
+    script.stack.bind(id, (SERVICE, port).into()).unwrap();
     assert_eq!(
         script.stack.connect(script.now, id, (CLIENT, script.peer_port).into()),
         Err(Error::InProgress)
@@ -427,4 +450,66 @@ fn a_request_that_is_stuck_when_its_call_is_closed_with_input_unread_is_taken_ba
         script.expect(&["R. 4 ack 3"]);
         assert_eq!(script.own_window, state::TAKES_BACK);
     }
+}
+
+#[test]
+fn what_is_written_on_an_open_call_waits_for_the_requests_that_were_aborted_before_it() {
+    for (is_acknowledged, fails_over) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut script = Script::listening();
+        // The script plays the server of the last.
+        let [pooled, later, old] = [5001, 5003, 5002].map(|port| called_from(&mut script, port));
+        script.write(old, 3);
+        abort(&mut script, old);
+        script.write(pooled, 5);
+        assert_eq!(lengths_by_port(&mut script), [(5002, 3)]);
+        if fails_over {
+            script.take_over();
+            assert_eq!(lengths_by_port(&mut script), [(5002, 3)]);
+        }
+        script.wait_ms(500);
+        script.write(later, 4);
+        abort(&mut script, later);
+        assert_eq!(lengths_by_port(&mut script), [(5003, 4)]);
+        if is_acknowledged {
+            script.inject(". 1 ack 4")
+        } else {
+            script.wait_ms(500)
+        }
+        assert_eq!(lengths_by_port(&mut script), [(5001, 5)]);
+    }
+}
+
+#[test]
+fn nothing_goes_ahead_of_a_calls_first_byte_until_the_server_has_shown_that_it_has_the_connection() {
+    for (first, sent) in [(1, ". 1:2 ack 1"), (4000, ". 1:1001 ack 1")] {
+        let (mut script, id) = called();
+        script.write(id, first);
+        script.expect(&[sent]);
+        script.write(id, 3);
+        script.expect(&[]);
+        for _ in 0..4 {
+            script.wait_for_timer();
+            script.expect(&[sent]);
+        }
+        script.inject("S. 0 ack 1");
+        assert!(script.cut().iter().all(|it| it == ". 1 ack 1"));
+        script.take_over();
+        assert!(script.cut().iter().all(|it| it == sent || it == ". 1 ack 1"));
+        script.release();
+        let end = 1 + first.min(1000);
+        script.inject(&format!(". 1 ack {end}"));
+        assert!(script.cut()[0].starts_with(&format!(". {end}:")));
+    }
+}
+
+#[test]
+fn the_rest_of_an_aborted_request_follows_once_its_first_segment_is_acknowledged() {
+    let (mut script, id) = called();
+    script.write(id, 2500);
+    abort(&mut script, id);
+    script.expect(&[". 1:1001 ack 1"]);
+    script.inject(". 1 ack 1001");
+    script.expect(&[". 1001:2001 ack 1", ". 2001:2501 ack 1"]);
+    script.inject(". 1 ack 2501");
+    script.expect(&["R. 2501 ack 1"]);
 }
