@@ -14,14 +14,14 @@ use crate::titles::Titles;
 
 /// Opening one writes to it.
 fn copy_of(folder: &str) -> TempDir {
-    let (copy, top) = (tempfile::tempdir().unwrap(), env!("CARGO_MANIFEST_DIR"));
+    let (copy, top) = (files::temporary_folder().unwrap(), env!("CARGO_MANIFEST_DIR"));
     let stored = Path::new(top).join("../../../tests/fixtures/release-4").join(folder);
     assert!(Command::new("cp").arg("-rT").arg(stored).arg(copy.path()).status().unwrap().success());
     copy
 }
 
 fn assert_is_whole(export: std::fs::File) {
-    let scratch = tempfile::tempdir().unwrap();
+    let scratch = files::temporary_folder().unwrap();
     let (blobs, state) =
         (BlobStore::open(&scratch.path().join("blobs")).unwrap(), scratch.path().join("state"));
     let (header, mut rest) = bundle::open(export, &blobs).unwrap();
@@ -61,7 +61,7 @@ fn its_standbys_marks_open() {
 
 #[test]
 fn its_backup_opens_whole() {
-    let (copy, scratch) = (copy_of("backups"), tempfile::tempdir().unwrap());
+    let (copy, scratch) = (copy_of("backups"), files::temporary_folder().unwrap());
     let (vault, blobs) = (Vault::open(copy.path(), None).unwrap(), BlobStore::open(scratch.path()).unwrap());
     let time = humantime::parse_rfc3339("2027-01-10T20:48:51.931Z").unwrap();
     let (_, header, checked) =
