@@ -155,6 +155,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Renewed credentials reached neither etcd nor a running backup](renewal-is-not-taken.md)
 - [Each repeat of a failed `apply` took down one more service](repeated-apply.md)
 - [A full node's reports outgrew their room](reports-outgrew-their-room.md)
+- [A sound PostgreSQL was killed as unhealthy while one query waited for a lock](request-behind-a-long-one.md)
 - [An update that raised `--memory` restarted the program under the old limit](restart-under-the-old-limit.md)
 - [`restore` was refused for an address that two backups had, or that `reclaim` had left without a network](restore-and-addresses.md)
 - [`restore --accept-loss` over a service with another address left all its clients hanging](restore-at-another-address.md)
@@ -175,6 +176,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`cp` and `export` of a holding service took an old copy](stale-copy-out.md)
 - [After an old release had finished a stop, a crash was never restarted](stale-stop.md)
 - [A starved primary stays while its backups' cores are never idle](starved-primary-stays.md)
+- [Sound programs were restarted for the time in which they waited for a core](starved-programs-restarted.md)
 - [A stop overtook the replay, and a client was reset](stop-before-the-replay.md)
 - [A restart across a failover killed the program with no SIGTERM](stop-forgotten-in-a-failover.md)
 - [Replicas and daemons that had no place stayed](strays.md)

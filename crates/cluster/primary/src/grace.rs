@@ -5,6 +5,8 @@ use std::time::Duration;
 use model::Intent;
 use state::Moment;
 
+use crate::denial::Owed;
+
 /// A longer wait for a commit, or between two looks at the clock, is an outage, and not the program's doing.
 pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -20,12 +22,23 @@ pub(crate) struct Grace {
     read_at: Moment,
     run_time: Duration,
     uncounted: Duration,
+    /// By its machine, which puts the end off without a bound.
+    pub owed: Owed,
 }
 
 impl Grace {
     pub fn new(now: Moment, left: Duration) -> Self {
-        let (wants_core, run_time, uncounted) = Default::default();
-        Self { left, counted_at: now, half: Some(left / 2), wants_core, read_at: now, run_time, uncounted }
+        let (wants_core, run_time, uncounted, owed) = Default::default();
+        Self {
+            left,
+            counted_at: now,
+            half: Some(left / 2),
+            wants_core,
+            read_at: now,
+            run_time,
+            uncounted,
+            owed,
+        }
     }
 
     /// After each count.
@@ -56,6 +69,7 @@ impl Grace {
     pub fn count(&mut self, now: Moment, was_held: bool) -> bool {
         let passed = now - std::mem::replace(&mut self.counted_at, now);
         if !was_held && passed < OUTAGE {
+            let passed = self.owed.deduct_from(passed);
             let least = if self.wants_core { passed / Intent::MOST_STRETCH } else { passed };
             let used = self.uncounted.clamp(least, passed);
             if self.wants_core {

@@ -16,6 +16,7 @@
 
 mod commands;
 mod connect_to;
+mod denial;
 mod epochs;
 mod farewell;
 mod follow_up;
@@ -82,6 +83,8 @@ pub struct Primary<S: Sandbox> {
     /// How many of the program's packets this primary has refused.
     forbidden: u64,
     waits: Waits,
+    /// When the host last said how the program fares for cores.
+    contention_at: Moment,
 
     budget: Budget,
     /// The latest plan, when it was made, and whether the program was busy then.

@@ -85,6 +85,7 @@ impl<S: Sandbox> Primary<S> {
             has_input: false,
             forbidden: 0,
             waits: crate::Waits::new(began),
+            contention_at: began,
             plan: Default::default(),
             planned_at: now,
             budget,

@@ -27,6 +27,7 @@ impl Thread {
         let before = std::mem::replace(&mut self.last, (running, queued));
         sum.running += running.saturating_sub(before.0);
         sum.queued += queued.saturating_sub(before.1);
+        sum.longest_queued = sum.longest_queued.max(queued.saturating_sub(before.1));
         running > before.0
     }
 }

@@ -16,6 +16,8 @@ pub struct Caller {
     /// The socket that a process has: this one, or the listener in whose queue it waits.
     pub held_as: SocketId,
     pub unread: usize,
+    /// The program has taken some of its bytes, and may be at work on those.
+    pub was_read: bool,
     /// Its FIN has come, and the program has not read that far.
     pub has_unread_end: bool,
     /// Nothing has been sent to it since its last bytes came.
@@ -44,6 +46,7 @@ impl Stack {
                 awaits_accept: matches!(socket.owner, Owner::Listener(_)),
                 held_as: if let Owner::Listener(listener) = socket.owner { listener } else { id },
                 unread,
+                was_read: connection.bytes_received() > unread as u64,
                 has_unread_end: has_finished && !unsaved.was_read_to_end,
                 is_unanswered: may_be_unanswered && (came > went || since == Moment(0)),
                 may_be_unanswered,

@@ -22,6 +22,7 @@ use wire::packet::Headers;
 
 use self::monitor::{Monitor, Past};
 use self::reach::{Outage, Reach};
+use crate::denial::Owed;
 use crate::grace::OUTAGE;
 use crate::{Life, Order, Primary, Sandbox, commands, records};
 
@@ -75,6 +76,9 @@ pub(crate) struct Health {
     pub condition: Condition,
     /// The program's own time, in which all other moments here are given. It stands still while the program is held.
     time: Moment,
+    owed: Owed,
+    /// Whether its machine has lately denied it most of the cores that it wanted.
+    is_starved: bool,
     /// When that was last brought up to date, by the replica's clock.
     counted_at: Moment,
     next_tick: Moment,
@@ -109,6 +113,8 @@ impl Health {
             condition: monitor.judge(Moment(0)).0,
             monitor,
             time: Moment(0),
+            owed: Owed::default(),
+            is_starved: false,
             counted_at: now,
             next_tick: Moment(0),
             wake_at: None,
@@ -191,7 +197,14 @@ impl Health {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.wake_at.map(|at| self.counted_at + (at - self.time))
+        let left =
+            |at: Moment| if at > self.time { at - self.time + self.owed.amount() } else { Duration::ZERO };
+        self.wake_at.map(|at| self.counted_at + left(at))
+    }
+
+    pub fn note_denied(&mut self, time: Duration, is_starved: bool) {
+        self.owed.add(time);
+        self.is_starved = is_starved;
     }
 
     /// Moves the program's time on, and gives it if there is anything to do.
@@ -205,7 +218,7 @@ impl Health {
         } else if is_paused {
             return None;
         }
-        self.time = self.time + passed;
+        self.time = self.time + self.owed.deduct_from(passed);
         Some(self.time).filter(|time| *time >= self.next_tick || self.wake_at.is_some_and(|at| *time >= at))
     }
 
@@ -229,6 +242,7 @@ impl Health {
         match self.condition {
             Condition::Healthy | Condition::Unknown => false,
             Condition::Unhealthy(_) if !self.monitor.reach.is_proven() => true,
+            Condition::Unproven(_) | Condition::Doubtful if self.is_starved && self.wake_at.is_some() => true,
             _ => self.monitor.is_spared(self.time),
         }
     }

@@ -6,13 +6,13 @@ mod fake;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use model::{Assignment, Intent, ProgramState, RestartPolicy, ServiceSpec};
+use model::{Assignment, Condition, Intent, ProgramState, RestartPolicy, ServiceSpec};
 use operations::{Operation, OperationId, Outcome};
 use state::{ContentHash, Kind, RecordKey};
 
 use self::bench::Bench;
 use self::fake::{CRASHING, DEAF, FAILING, MISSING, WRITER};
-use crate::{Life, Purpose};
+use crate::{Contention, Life, Purpose};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// No change takes as many.
@@ -365,4 +365,44 @@ fn a_stop_is_saved_with_the_fields_that_release_0_3_reads() {
     let saved: serde_json::Map<_, _> = serde_json::from_slice(saved).unwrap();
     let fields = ["begun_by", "ended", "has_rebased", "intent", "service", "spec", "was_killed"];
     assert_eq!(BTreeSet::from_iter(saved.keys().map(String::as_str)), fields.into());
+}
+
+/// Lets so many seconds pass, in which the program has that share of the core that it wants.
+fn starve(bench: &mut Bench, seconds: u32, share: f64, is_by_own_limit: bool) {
+    let span = SECOND / 4;
+    let (running, queued) = (span.mul_f64(share), span.mul_f64(1.0 - share));
+    let throttled = if is_by_own_limit { queued } else { Duration::ZERO };
+    for _ in 0..4 * seconds {
+        bench.pass(span);
+        let now = bench.now;
+        let contention =
+            Contention { span, running, queued, longest_queued: queued, throttled, ..Default::default() };
+        bench.primary().note_contention(now, contention);
+    }
+}
+
+#[test]
+fn a_verdict_waits_for_a_starved_program_and_only_so_long_for_one_at_its_own_limit() {
+    for (share, is_by_own_limit, least, most) in
+        [(1.0, false, 18, 22), (0.1, false, 190, 210), (0.1, true, 57, 63)]
+    {
+        let mut bench = Bench::new(spec(DEAF));
+        let health = &mut bench.primary().ledger.health;
+        [&[7][..], &[]].into_iter().for_each(|ports| health.note_ports(ports));
+        starve(&mut bench, least, share, is_by_own_limit);
+        assert_eq!(bench.primary().condition(), Condition::Doubtful, "{share}");
+        starve(&mut bench, most - least, share, is_by_own_limit);
+        assert!(matches!(bench.primary().condition(), Condition::Unhealthy(_)), "{share}");
+    }
+}
+
+#[test]
+fn a_grace_lasts_for_as_long_as_a_starved_machine_makes_it() {
+    let mut bench = Bench::new(spec(DEAF));
+    stop(&mut bench);
+    bench.assignment.intent.grace = 2 * SECOND;
+    starve(&mut bench, 60, 0.02, false);
+    assert!(!bench.history().ends_with("kill"));
+    starve(&mut bench, 45, 0.02, false);
+    assert!(bench.history().ends_with("kill"));
 }

@@ -18,6 +18,8 @@ pub struct Contention {
     /// Both are sums over threads.
     pub running: Duration,
     pub queued: Duration,
+    /// Of any one thread. It may have begun before the span.
+    pub longest_queued: Duration,
     /// How long the service's own `--cpus` has stopped it.
     pub throttled: Duration,
     /// Of the time that the machine has lately wanted to run, the share that its host has withheld.
@@ -38,6 +40,11 @@ impl Contention {
             .map(|it| it.clamp(0.0, 0.9))
             .map(|it| self.running.mul_f64(it / (1.0 - it)));
         still.max(self.queued.max(self.throttled) + stolen)
+    }
+
+    /// For how long the program has been kept from getting on.
+    pub(crate) fn denied(&self) -> Duration {
+        self.lost().min(self.span.mul_f64(self.lost_share())).max(self.longest_queued)
     }
 
     pub(super) fn lost_share(&self) -> f64 {

@@ -186,6 +186,7 @@ impl<S: Sandbox> Primary<S> {
         counters: &mut Counters,
     ) -> &Felt {
         self.hear_progress(now);
+        self.note_contention(now, contention);
         let counted = counters.waits.get_or_insert_default();
         // Peers tell only of slow flushes. Short of that, their disks are taken to be like ours.
         let mut path = self.budget.path;

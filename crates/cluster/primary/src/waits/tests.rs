@@ -167,7 +167,8 @@ fn explain(stage: Stage, contention: Contention, path: Path) -> Breakdown {
 fn only_time_that_was_really_lost_is_blamed_on_the_cores() {
     let cause = |running, queued, throttled, stolen| {
         let (running, queued, throttled) = (ms(running), ms(queued), ms(throttled));
-        let contention = Contention { span: WINDOW, running, queued, throttled, stolen, still: 0.0 };
+        let contention =
+            Contention { span: WINDOW, running, queued, throttled, stolen, ..Default::default() };
         explain(Stage::Unread, contention, Path::default()).main_cause()
     };
     assert_eq!(cause(48, 2, 0, 0.0), Cause::Program, "it computes");
@@ -182,7 +183,7 @@ fn only_time_that_was_really_lost_is_blamed_on_the_cores() {
 fn a_backlog_is_blamed_on_what_built_it_and_a_limit_is_seen_at_once() {
     let window = |running, queued, throttled| {
         let (running, queued, throttled) = (ms(running), ms(queued), ms(throttled));
-        Contention { span: WINDOW, running, queued, throttled, stolen: 0.0, still: 0.0 }
+        Contention { span: WINDOW, running, queued, throttled, ..Default::default() }
     };
     let mut conditions = Conditions::default();
     (0..18).for_each(|_| conditions.note_window(window(5, 45, 0), Path::default()));

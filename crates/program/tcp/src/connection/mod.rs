@@ -159,6 +159,11 @@ impl Connection {
         self.announced < self.received
     }
 
+    /// Without the SYN and the FIN.
+    pub fn bytes_received(&self) -> u64 {
+        (self.received - 1 - i64::from(self.state.peer_has_finished())).max(0) as u64
+    }
+
     /// How far both directions have come together.
     pub fn progress(&self) -> u64 {
         (self.received + self.acked) as u64

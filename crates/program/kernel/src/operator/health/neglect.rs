@@ -30,7 +30,7 @@ pub(super) struct LastLook {
 struct Attention {
     /// It listens, and no thread waits for a connection.
     is_deaf: bool,
-    /// One waits for a client's bytes, and so may be full up with those that it has.
+    /// One waits for a client's bytes, and so may be full up with those that it has, or keep others waiting for that one.
     awaits_a_client: bool,
     /// One waits for a peer to take its output.
     is_held_back: bool,
@@ -72,7 +72,7 @@ impl Kernel {
         Attention {
             is_deaf: stack.listeners().map(|(id, _)| is_read(id)).max() == Some(false),
             // These two go through all connections, and so are worked out only where they matter.
-            awaits_a_client: left.iter().any(|it| it.awaits_accept)
+            awaits_a_client: left.iter().any(|it| it.awaits_accept || it.unread > 0)
                 && stack.callers(Moment(0)).any(|it| is_read(it.id)),
             is_held_back: left.iter().any(has_input)
                 && stack.congested().any(|id| self.is_watched(id, Ready::WRITE)),
@@ -106,12 +106,15 @@ impl Attention {
         let has_given_up = |it: &Caller| it.has_unread_end && it.is_unanswered;
         // One alone may have left a long poll.
         let have_several = callers.iter().filter(|it| has_given_up(it)).count() > 1;
+        let has_request = |it: &Caller| it.is_unanswered && (1..STREAM).contains(&it.unread);
+        // A client's next request waits behind its last, which may be a long job, or wait for another client's lock.
+        let are_stuck = !self.awaits_a_client && callers.iter().filter(|it| has_request(it)).count() > 1;
         let is_neglected = |it: &Caller| match () {
             () if self.is_deadlocked => true,
             () if self.is_held_back => false,
             () if it.is_udp => true,
             () if it.awaits_accept => !self.awaits_a_client,
-            () if it.unread > 0 => self.is_deaf || it.is_unanswered && it.unread < STREAM,
+            () if it.unread > 0 => self.is_deaf || has_request(it) && (!it.was_read || are_stuck),
             () => has_given_up(it) && (self.is_deaf || have_several),
         };
         callers
@@ -144,6 +147,12 @@ mod tests {
         assert_eq!(count(Attention { awaits_a_client: true, ..deaf }, &[queued]), 0, "one client at a time");
         assert_eq!(count(Attention { is_held_back: true, ..deaf }, &[request, stream, queued]), 0);
 
+        let next = Caller { was_read: true, ..request };
+        assert_eq!(count(alert, &[next]), 0, "a long query, and another behind it");
+        assert_eq!(count(alert, &[Caller { has_unread_end: true, ..next }]), 0, "or a goodbye");
+        assert_eq!(count(Attention { awaits_a_client: true, ..alert }, &[next, next]), 0, "a row's lock");
+
+        assert_eq!([count(alert, &[next, next]), count(deaf, &[next])], [2, 1]);
         assert_eq!(count(alert, &[request, gone, gone, queued]), 4);
         assert_eq!(count(deaf, &[stream, gone, fed]), 3);
         assert_eq!(count(Attention { is_deadlocked: true, is_held_back: true, ..alert }, &[polling]), 1);
