@@ -348,6 +348,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An answer before a close was cut at the first window](answer-cut-at-a-close.md)
 - [`--connect-to` stayed open to any UDP server that had answered](answer-makes-a-client.md)
 - [With `--connect-to`, answers went to a gateway that forbade them](answers-through-the-wrong-gateway.md)
+- [A drain or a crash had a service's call served twice](call-served-twice-in-a-failover.md)
 - [A gateway's fault had a service's call served twice](call-served-twice.md)
 - [A call to a server with SYN cookies was reset, or lost its first byte](call-to-cookies.md)
 - [A gateway that lost its route failed calls that another could carry](call-without-a-route.md)
