@@ -10,9 +10,10 @@ use state::ObjectId;
 
 use crate::arena::{Arena, Frame};
 use crate::diff::Runs;
-use crate::granule::{Granule, Role, Table};
+use crate::granule::Granule;
 use crate::lines::Lines;
 use crate::records::Records;
+use crate::table::Table;
 use crate::{ALL_PAGES, GRANULE_PAGES, Page, Pages, ZERO_PAGE};
 
 /// A share in the frames of a range of pages: the first page of each granule, and its table.
@@ -31,12 +32,25 @@ impl Drop for Span {
     }
 }
 
+/// Whether contents are the image itself, or a view of it. A view has no homes and is charged nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Live,
+    View,
+}
+
+impl Role {
+    fn account(self, arena: &Arc<Arena>) -> Option<&Arc<Arena>> {
+        (self == Self::Live).then_some(arena)
+    }
+}
+
 pub struct Contents {
     pub arena: Arc<Arena>,
     role: Role,
     /// Each object's *family*: the object at the root of the clones that led to it.
     pub objects: BTreeMap<ObjectId, ObjectId>,
-    /// By their first page.
+    /// By their first page. In the live image each has a frame, so all that is kept for pages goes with the last of them.
     pub granules: BTreeMap<(ObjectId, u64), Granule>,
     pub records: Records,
     /// What changes are marked with: above the index of any image that lacks them.
@@ -76,9 +90,10 @@ impl Contents {
 
     /// A copy that shares every table. It costs by granules and records, not by pages.
     pub fn share(&self, role: Role) -> Self {
+        let account = role.account(&self.arena);
         Self {
             objects: self.objects.clone(),
-            granules: self.granules.iter().map(|(key, granule)| (*key, granule.share(role))).collect(),
+            granules: self.granules.iter().map(|(key, granule)| (*key, granule.share(account))).collect(),
             records: self.records.clone(),
             stamp: self.stamp,
             ..Self::new(Arc::clone(&self.arena), role)
@@ -124,7 +139,7 @@ impl Contents {
     /// The page's granule, made if need be, and its position there.
     pub fn granule(&mut self, object: ObjectId, page: u64) -> (&mut Granule, usize, &Arc<Arena>) {
         let (first, page) = locate(page);
-        let empty = || Granule::new(Arc::default(), 0, self.role);
+        let empty = || Granule::new(Arc::default(), self.stamp, self.role.account(&self.arena));
         (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
     }
 
@@ -146,6 +161,7 @@ impl Contents {
         firsts: &[u64],
         work: impl FnOnce(&mut [(u64, &mut Granule)]) -> T,
     ) -> T {
+        let account = self.role.account(&self.arena);
         let span = firsts.first().zip(firsts.last()).map_or(0..0, |(first, last)| *first..last + 1);
         let mut all = self.granules.range_mut(overlapping(object, &span)).peekable();
         let (mut lent, mut new) = (Vec::with_capacity(firsts.len()), Vec::new());
@@ -153,7 +169,7 @@ impl Contents {
             while all.next_if(|((_, other), _)| *other < first).is_some() {}
             match all.next_if(|((_, other), _)| *other == first) {
                 Some((_, granule)) => lent.push((first, granule)),
-                None => new.push((first, Granule::new(Arc::default(), 0, self.role))),
+                None => new.push((first, Granule::new(Arc::default(), self.stamp, account))),
             }
         }
         lent.extend(new.iter_mut().map(|(first, granule)| (*first, granule)));
@@ -192,11 +208,12 @@ impl Contents {
         Span { arena: Arc::clone(&self.arena), start: pages.start, tables: tables.collect() }
     }
 
+    /// A process may still map the rest of a granule that goes. Its [lease](crate::arena::Lease) keeps that zeros.
     pub fn clear(&mut self, object: ObjectId, pages: Pages) {
         let mut removed = Span { arena: Arc::clone(&self.arena), start: pages.start, tables: Vec::new() };
         let covered = self.granules.extract_if(overlapping(object, &pages), |&(_, first), granule| {
             let part = within(&pages, first);
-            if is_whole(&part) {
+            if is_whole(&part) || !granule.table().has_frames_outside(&part) {
                 return true;
             }
             granule.clear(part);
@@ -209,18 +226,25 @@ impl Contents {
     pub fn replace(&mut self, object: ObjectId, pages: Pages, span: &Span) {
         self.clear(object, pages.clone());
         let stamp = self.stamp;
-        for (first, table) in &span.tables {
+        for (first, table) in span.tables.iter().filter(|(_, table)| table.frame_count() > 0) {
             let moved = |page: usize| first + page as u64 - span.start + pages.start;
             if span.start % GRANULE_PAGES == pages.start % GRANULE_PAGES {
                 let key = (object, first + pages.start - span.start);
                 if let Entry::Vacant(vacant) = self.granules.entry(key) {
-                    vacant.insert(Granule::new(Arc::clone(table), stamp, self.role));
+                    vacant.insert(Granule::new(Arc::clone(table), stamp, self.role.account(&self.arena)));
                     continue;
                 }
             }
-            for (page, frame) in table.frames() {
-                let (granule, page, _) = self.granule(object, moved(page));
-                granule.set(page, Some(Arc::clone(frame)), stamp);
+            for (start, piece) in table.pieces() {
+                let Some((at, _)) = piece.frames().next() else { continue };
+                let (granule, page, _) = self.granule(object, moved(start + at));
+                if page.checked_sub(at).is_some_and(|first| granule.adopt(first, piece, stamp)) {
+                    continue;
+                }
+                for (at, frame) in piece.frames() {
+                    let (granule, page, _) = self.granule(object, moved(start + at));
+                    granule.set(page, Some(Arc::clone(frame)), stamp);
+                }
             }
         }
     }

@@ -10,15 +10,16 @@ use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId, RecordKey};
 
 use crate::arena::Frame;
-use crate::contents::Contents;
+use crate::contents::{Contents, Role};
 use crate::diff::{self, Runs};
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
-use crate::granule::{Granule, Role};
+use crate::granule::Granule;
 use crate::lines::{LINE, Lines};
 use crate::open::PageName;
 use crate::relatives::Relatives;
 use crate::resume::{Basis, Reach, ResumePoint};
+use crate::table::PIECE_PAGES;
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Pages, ZERO_PAGE};
 
 /// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
@@ -29,7 +30,7 @@ pub const RESUMED: u64 = 2;
 
 const CHUNK_SIZE: usize = 256 << 10;
 /// How many pages are looked at in a step, and how many steps a chunk may take though it stays small.
-const STEP_PAGES: u64 = 16;
+const STEP_PAGES: u64 = PIECE_PAGES as u64;
 const CHUNK_STEPS: usize = 2048;
 /// About what a checkpoint takes to name a record or a file, and a page of a file.
 const NAME_SIZE: u64 = 16;
@@ -301,9 +302,20 @@ impl Export {
             chunk.zero(start..first);
             return first;
         }
-        let end = start + STEP_PAGES;
+        // What relatives share whole is sent whole, so that the receiver shares it too.
+        let (granule, at) = (entry.get(), (start - first) as usize);
+        let shared = self.relatives.holder_from(start, granule.table());
+        let end = start + shared.map_or(STEP_PAGES, |(_, pages)| pages);
         let since = self.basis.through(Reach::Memory(object, end - 1));
-        chunk.pages(entry.get(), start..end, since, &self.relatives);
+        let mut frames = granule.table().frames_in(at..(end - first) as usize);
+        match shared {
+            Some((holder, _)) if frames.any(|(page, _)| granule.changed(page) > since) => {
+                chunk.extend_run(start..end, Some(holder))
+            }
+            None if frames.next().is_none() => chunk.zero(start..end),
+            _ => chunk.pages(granule, start..end, since, &self.relatives),
+        }
+        drop(frames);
         if end == first + GRANULE_PAGES {
             self.relatives.remember(object, first, entry.remove().table());
         }

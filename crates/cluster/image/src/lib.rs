@@ -8,7 +8,7 @@
 //! From the bottom up:
 //!
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
-//! - `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
+//! - `table`, `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
 //! - `lines`, `changes`: which parts of a page have changed since any index, so that an export has only those.
 //! - `open`, `diff`, `page_diff`, `epoch`, `packing`, `patching`, `undo`: what changed, how it travels and is applied,
@@ -44,6 +44,7 @@ mod relatives;
 mod resume;
 pub mod snapshot;
 pub mod store;
+mod table;
 mod undo;
 
 pub use bitmap::Bitmap;

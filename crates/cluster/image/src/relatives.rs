@@ -6,10 +6,10 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use state::{ObjectId, StateVersion};
 
-use crate::arena::Frame;
-use crate::contents::Contents;
-use crate::granule::Table;
+use crate::GRANULE_PAGES;
+use crate::contents::{Contents, locate};
 use crate::open::PageName;
+use crate::table::{PIECE_PAGES, Table};
 
 /// Those who read only earlier versions know no [`ShareFrom`](crate::export::Item::ShareFrom).
 const SHARES_MOVED_PAGES: StateVersion = StateVersion(3);
@@ -23,13 +23,13 @@ pub struct Relatives {
     finds_moved: bool,
 }
 
-/// Who was first to have each frame, in one family. A clone may share a page with any relative, whatever those
+/// Who was first to have each frame, piece and table, in one family. A clone may share a page with any relative, whatever those
 /// between them have written.
 #[derive(Default)]
 struct Holders {
     first: FxHashMap<Key, PageName>,
     /// They keep those addresses from being used again.
-    tables: FxHashMap<Key, Arc<Table>>,
+    tables: Vec<Arc<Table>>,
 }
 
 /// An address, and the page at which it is unless that makes no difference.
@@ -60,8 +60,17 @@ impl Relatives {
         }
     }
 
-    pub fn first_holder(&self, page: u64, frame: &Arc<Frame>) -> Option<PageName> {
-        self.sent.get(&self.family)?.first.get(&key(frame, page, self.finds_moved)).copied()
+    /// Of a frame at this page, or of a piece or a table that begins there.
+    pub fn first_holder<T>(&self, page: u64, held: &Arc<T>) -> Option<PageName> {
+        self.sent.get(&self.family)?.first.get(&key(held, page, self.finds_moved)).copied()
+    }
+
+    /// Who was first to have the table or else the piece that begins at this page, and how many pages that has.
+    pub fn holder_from(&self, page: u64, table: &Arc<Table>) -> Option<(PageName, u64)> {
+        let at = locate(page).1;
+        let whole = (at == 0).then(|| self.first_holder(page, table)).flatten();
+        let piece = || Some((self.first_holder(page, table.piece(at)?)?, PIECE_PAGES as u64));
+        whole.map(|holder| (holder, GRANULE_PAGES)).or_else(piece)
     }
 
     /// For a granule that has been sent, which begins at the page `first`.
@@ -69,11 +78,22 @@ impl Relatives {
         if self.remaining[&self.family] == 0 {
             return;
         }
-        let holders = self.sent.entry(self.family).or_default();
-        if holders.tables.insert(key(table, first, self.finds_moved), Arc::clone(table)).is_none() {
-            for (page, frame) in table.frames().map(|(at, frame)| (first + at as u64, frame)) {
-                holders.first.entry(key(frame, page, self.finds_moved)).or_insert((object, page));
+        let (holders, finds_moved) = (self.sent.entry(self.family).or_default(), self.finds_moved);
+        let mut is_new = |key: Key, page: u64| {
+            let known = holders.first.len();
+            holders.first.entry(key).or_insert((object, page));
+            holders.first.len() > known
+        };
+        if !is_new(key(table, first, finds_moved), first) {
+            return;
+        }
+        for (start, piece) in table.pieces().map(|(at, piece)| (first + at as u64, piece)) {
+            if is_new(key(piece, start, finds_moved), start) {
+                for (page, frame) in piece.frames().map(|(at, frame)| (start + at as u64, frame)) {
+                    is_new(key(frame, page, finds_moved), page);
+                }
             }
         }
+        holders.tables.push(Arc::clone(table));
     }
 }

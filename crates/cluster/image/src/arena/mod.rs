@@ -36,6 +36,8 @@ const SLOTS: usize = (SIZE / GRANULE) as usize;
 const HOME_SLOTS: usize = SLOTS / 4 * 3;
 /// Lets frees gather, so that one hole covers many.
 const SWEEP_DELAY: Duration = Duration::from_millis(20);
+/// So many free slots keep their page of our page tables.
+const READY_SLOTS: usize = 512;
 
 /// A page of the memfd.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +66,7 @@ pub struct Arena {
     base: *mut u8,
     ledger: Mutex<Ledger>,
     charged_frames: AtomicU64,
+    table_bytes: AtomicU64,
     /// The indexes of the image's last checkpoint or import, and of the last point that the archive took from it.
     horizons: [AtomicU64; 2],
 }
@@ -94,6 +97,8 @@ struct Slot {
     attached: bool,
     takes_spills: bool,
     pins: u32,
+    /// Each pin has one too.
+    leases: u32,
     /// How many frames have moved out.
     departures: u32,
 }
@@ -117,7 +122,9 @@ impl Ledger {
             self.slots.push(Slot::default());
             self.slots.len() - 1
         });
-        self.slots[slot].attached = true;
+        let Slot { frames, leases, attached, .. } = &mut self.slots[slot];
+        debug_assert!(frames.is_empty() && *leases == 0 && !*attached, "slot {slot} is in use");
+        *attached = true;
         slot
     }
 }
@@ -129,8 +136,8 @@ impl Arena {
         let (access, sharing) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: a new mapping, at an address of the host's choosing.
         let base = unsafe { rustix::mm::mmap(ptr::null_mut(), SIZE as usize, access, sharing, &file, 0)? };
-        let (ledger, charged_frames, horizons) = Default::default();
-        let arena = Self { file, base: base.cast(), ledger, charged_frames, horizons };
+        let (ledger, charged_frames, table_bytes, horizons) = Default::default();
+        let arena = Self { file, base: base.cast(), ledger, charged_frames, table_bytes, horizons };
         for advice in [Advice::LinuxDontDump, Advice::LinuxDontFork] {
             // SAFETY: this advice changes no contents.
             unsafe { rustix::mm::madvise(base, SIZE as usize, advice)? };
@@ -178,6 +185,15 @@ impl Arena {
 
     pub fn charged_frames(&self) -> u64 {
         self.charged_frames.load(Ordering::Relaxed)
+    }
+
+    /// Of the live image.
+    pub fn table_bytes(&self) -> u64 {
+        self.table_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn add_table_bytes(&self, change: i64) {
+        self.table_bytes.fetch_add(change.cast_unsigned(), Ordering::Relaxed);
     }
 
     pub fn horizons(&self) -> crate::changes::Horizons {
@@ -234,9 +250,9 @@ impl Arena {
         self.ledger().slots[slot].departures
     }
 
-    /// Spares some pages in a row their faults.
-    fn populate(&self, first: Place, pages: usize, advice: Advice) {
-        // SAFETY: the pages are inside the mapping, and this advice changes no contents.
+    /// Fills or empties our page tables for some pages in a row.
+    fn advise(&self, first: Place, pages: usize, advice: Advice) {
+        // SAFETY: the pages are inside the mapping, which is shared, so this advice changes no contents.
         let _ = unsafe { rustix::mm::madvise(self.address(first).cast(), pages * PAGE as usize, advice) };
     }
 
@@ -282,12 +298,17 @@ impl Arena {
             let mut ledger = self.ledger();
             let Some(slot) = ledger.unswept.pop_first() else { break };
             // A detached slot gains no frames, so a page that is free now stays free.
-            let Slot { frames, pins, .. } = ledger.slots[slot];
+            let Slot { frames, leases, .. } = ledger.slots[slot];
+            let (is_free, has_enough) = (frames.is_empty() && leases == 0, ledger.free.len() >= READY_SLOTS);
             drop(ledger);
             frames.clear_runs().for_each(|pages| self.punch(slot, pages));
+            if is_free && has_enough {
+                // Since Linux 6.14 this frees that page.
+                self.advise(Place::new(slot, 0), GRANULE_PAGES as usize, Advice::LinuxDontNeed);
+            }
             let mut ledger = self.ledger();
             ledger.set_used(slot, frames);
-            if frames.is_empty() && pins == 0 {
+            if is_free {
                 ledger.free.insert(slot);
             }
         }
@@ -401,29 +422,45 @@ impl Home {
     }
 }
 
-/// For a process that maps a slot which is not its own granule's home: no frame enters or leaves the slot.
-/// One may still be written or dropped, but only once that process has let go of it.
-pub struct Pin {
+/// For a process that maps a slot: the slot is put to no other use, so its holes stay zeros if its granule goes.
+pub struct Lease {
     arena: Arc<Arena>,
     slot: usize,
 }
 
+impl Lease {
+    pub(crate) fn new(arena: &Arc<Arena>, slot: usize) -> Self {
+        arena.ledger().slots[slot].leases += 1;
+        Self { arena: Arc::clone(arena), slot }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        let mut ledger = self.arena.ledger();
+        let slot = &mut ledger.slots[self.slot];
+        slot.leases -= 1;
+        if slot.leases == 0 && !slot.attached {
+            ledger.unswept.insert(self.slot);
+            self.arena.wake_sweeper(&mut ledger);
+        }
+    }
+}
+
+/// For a process that maps a slot which is not its own granule's home: no frame enters or leaves the slot either.
+/// One may still be written or dropped, but only once that process has let go of it.
+pub struct Pin(Lease);
+
 impl Pin {
     pub(crate) fn new(arena: &Arc<Arena>, slot: usize) -> Self {
         arena.ledger().slots[slot].pins += 1;
-        Self { arena: Arc::clone(arena), slot }
+        Self(Lease::new(arena, slot))
     }
 }
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        let mut ledger = self.arena.ledger();
-        let slot = &mut ledger.slots[self.slot];
-        slot.pins -= 1;
-        if slot.pins == 0 && !slot.attached {
-            ledger.unswept.insert(self.slot);
-            self.arena.wake_sweeper(&mut ledger);
-        }
+        self.0.arena.ledger().slots[self.0.slot].pins -= 1;
     }
 }
 
@@ -480,10 +517,10 @@ impl Frame {
             if rustix::io::pwritev(&arena.file, &slices, first.file_offset())
                 == Ok(pages.len() * PAGE as usize)
             {
-                return arena.populate(first, pages.len(), Advice::LinuxPopulateRead);
+                return arena.advise(first, pages.len(), Advice::LinuxPopulateRead);
             }
         } else if pages.len() > 1 {
-            arena.populate(first, pages.len(), Advice::LinuxPopulateWrite);
+            arena.advise(first, pages.len(), Advice::LinuxPopulateWrite);
         }
         frames.iter_mut().zip(pages).for_each(|(frame, bytes)| frame.write(0, *bytes));
     }

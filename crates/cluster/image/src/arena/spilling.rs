@@ -76,7 +76,7 @@ impl Arena {
         ledger.claim(place);
         drop(ledger);
         if begins_run {
-            self.populate(place, AT_ONCE, Advice::LinuxPopulateWrite);
+            self.advise(place, AT_ONCE, Advice::LinuxPopulateWrite);
         }
         // SAFETY: the page is inside the mapping, and was claimed just now.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.address(place), bytes.len()) };

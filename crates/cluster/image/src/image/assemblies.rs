@@ -74,7 +74,7 @@ impl Assemblies {
 }
 
 fn shared_frames(granule: &Granule) -> impl Iterator<Item = (usize, &Arc<Frame>)> {
-    granule.table().frames().filter(|(position, _)| !granule.is_charged_alone(*position))
+    granule.table().frames().filter(|(position, _)| !granule.table().is_charged_alone(*position))
 }
 
 impl Image {

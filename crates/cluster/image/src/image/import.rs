@@ -11,11 +11,10 @@ use state::{ObjectId, RecordKey};
 use super::repeats::Repeats;
 use super::{FileVersions, Image, Lineage};
 use crate::arena::Writers;
-use crate::contents::Contents;
+use crate::contents::{Contents, Role};
 use crate::epoch::is_valid;
 use crate::export::{CHUNK, Item, LAST, RESUMED};
 use crate::files::{FileItem, Files, FilesImport};
-use crate::granule::Role;
 use crate::resume::{Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, Page, envelope, on_cores};
 

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use state::ObjectId;
 
 use super::Image;
-use crate::arena::Pin;
+use crate::arena::{Lease, Pin};
+use crate::granule::Granule;
 use crate::{Bitmap, GRANULE, GRANULE_PAGES, PAGE};
 
 /// Reading a hole through the mapping takes memory that doesn't count against the limit. So pages that have more than this
@@ -30,6 +31,8 @@ pub struct Layout {
     pub to_copy: Bitmap,
     /// Keeps the pages where they are, unless that is the object's own home.
     pub pin: Option<Hold>,
+    /// Else this keeps that home from another use, should the granule lose its last page.
+    pub lease: Option<Hold>,
     /// Has the copies count towards an [assembly](Image::lay_out_to_share).
     pub tally: Option<Hold>,
     /// Whether it is [mostly holes](Image::lay_out_sparse).
@@ -75,22 +78,26 @@ impl Image {
     ) -> Option<(Range<u64>, Layout)> {
         let lay_out = |start: u64| {
             is_wanted(start..start + GRANULE).then_some(())?;
-            let Layout { offset, to_copy, pin, .. } = self.lay_out(object, start..start + GRANULE);
-            (to_copy.is_empty() && (may_pin || pin.is_none())).then_some((offset?.wrapping_sub(start), pin))
+            let Layout { offset, to_copy, pin, lease, .. } = self.lay_out(object, start..start + GRANULE);
+            (to_copy.is_empty() && (may_pin || pin.is_none())).then_some(())?;
+            Some((offset?.wrapping_sub(start), (pin, lease)))
         };
         let own = offset - offset % GRANULE;
-        let (shift, pin) = lay_out(own)?;
-        let (mut run, mut pins) = (own..own + GRANULE, Vec::from_iter(pin));
-        let mut follows =
-            |start: u64| lay_out(start).filter(|it| it.0 == shift).map(|(_, pin)| pins.extend(pin)).is_some();
+        let (shift, hold) = lay_out(own)?;
+        let (mut run, mut holds) = (own..own + GRANULE, vec![hold]);
+        let mut follows = |start: u64| {
+            lay_out(start).filter(|it| it.0 == shift).map(|(_, hold)| holds.push(hold)).is_some()
+        };
         while run.start.checked_sub(GRANULE).is_some_and(&mut follows) {
             run.start -= GRANULE;
         }
         while follows(run.end) {
             run.end += GRANULE;
         }
-        let pin = (!pins.is_empty()).then(|| Arc::new(pins) as Hold);
-        let layout = Layout { offset: Some(shift.wrapping_add(run.start)), pin, ..Layout::default() };
+        let has_pins = holds.iter().any(|(pin, _)| pin.is_some());
+        let all = Some(Arc::new(holds) as Hold);
+        let (pin, lease) = if has_pins { (all, None) } else { (None, all) };
+        let layout = Layout { offset: Some(shift.wrapping_add(run.start)), pin, lease, ..Layout::default() };
         Some((run, layout))
     }
 
@@ -110,8 +117,15 @@ impl Image {
         let is_dense = count * HOLES_FOR_A_PAGE >= GRANULE_PAGES as usize - count;
         let slot = (is_dense && bytes.end - bytes.start == GRANULE).then(|| granule.only_slot(arena))??;
         (arena.used_pages(slot)?.count() == count).then_some(())?;
-        let pin = (!granule.is_at_home_in(slot)).then(|| Arc::new(Pin::new(arena, slot)) as Hold);
-        Some(Layout { offset: Some(slot as u64 * GRANULE), pin, ..Layout::default() })
+        Some(self.layout_in(slot, granule, bytes))
+    }
+
+    fn layout_in(&self, slot: usize, granule: &Granule, bytes: &Range<u64>) -> Layout {
+        let (arena, offset) = (&self.contents.arena, Some(slot as u64 * GRANULE + bytes.start % GRANULE));
+        match granule.is_at_home_in(slot) {
+            true => Layout { offset, lease: Some(Arc::new(Lease::new(arena, slot))), ..Layout::default() },
+            false => Layout { offset, pin: Some(Arc::new(Pin::new(arena, slot))), ..Layout::default() },
+        }
     }
 
     fn lay_out_by_frames(&self, object: ObjectId, bytes: Range<u64>, holes_for_a_page: usize) -> Layout {
@@ -139,13 +153,7 @@ impl Image {
             to_copy.set(position, !shown.get(position) && (held.get(position) || used.get(position)));
         }
         let granule = &self.contents.granules[&(object, pages.start - pages.start % GRANULE_PAGES)];
-        let pin = (!granule.is_at_home_in(slot)).then(|| Arc::new(Pin::new(arena, slot)) as Hold);
-        Layout {
-            offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE),
-            to_copy,
-            pin,
-            ..Layout::default()
-        }
+        Layout { to_copy, ..self.layout_in(slot, granule, &bytes) }
     }
 }
 
@@ -277,6 +285,26 @@ mod tests {
             }
         }
         assert!(plain > 500 && inherited > 100, "{plain}, {inherited}");
+    }
+
+    #[test]
+    fn the_rest_of_a_mapping_stays_zeros_when_its_granule_has_gone() {
+        let (mut image, object) = (Image::new().unwrap(), ObjectId(1));
+        image.create(object).unwrap();
+        image.write(object, 0, &vec![1; GRANULE as usize / 2]).unwrap();
+        let (_, run) = image.lay_out_run(object, 0, false, |granule| granule.start == 0).unwrap();
+        image.zero(object, 0..GRANULE / 2).unwrap();
+        image.cut(1);
+        image.settle(1);
+        while image.resident_bytes().unwrap() > 0 {
+            std::thread::yield_now();
+        }
+        let (file, mut seen) = (image.pages_file().unwrap(), ZERO_PAGE);
+        for end in (2..100).map(|granule| granule * GRANULE) {
+            image.write(object, end - 1, &[2]).unwrap();
+            file.read_exact_at(&mut seen, run.offset.unwrap() + GRANULE - PAGE).unwrap();
+            assert!(seen == ZERO_PAGE);
+        }
     }
 
     #[test]

@@ -31,9 +31,8 @@ use self::outbox::Outbox;
 pub use self::scrub::Region;
 use self::scrub::Scrub;
 use crate::arena::Arena;
-use crate::contents::Contents;
+use crate::contents::{Contents, Role};
 use crate::files::{Files, PageFile};
-use crate::granule::Role;
 use crate::open::OpenPages;
 use crate::{ALL_PAGES, Bitmap, Error, Export, GRANULE, OBJECT_LIMIT, PAGE};
 
@@ -112,6 +111,17 @@ impl Image {
     /// Bytes in pages of memory that were written, counting a page that clones share once.
     pub fn touched_bytes(&self) -> u64 {
         self.contents.arena.charged_frames() * PAGE
+    }
+
+    /// What it takes to know where those pages are, for every object that has them.
+    pub fn table_bytes(&self) -> u64 {
+        self.contents.arena.table_bytes()
+    }
+
+    /// What counts against a memory limit: the pages, or their tables if those take more. No page's own tables do,
+    /// so that takes many clones which have little of their own.
+    pub fn counted_bytes(&self) -> u64 {
+        self.touched_bytes().max(self.table_bytes())
     }
 
     /// The offsets of an object's pages that were written, in order. All others are zeros, or a file's base.
@@ -193,7 +203,7 @@ impl Image {
         let is_own = |page: &u64| {
             let first = page - page % (GRANULE / PAGE);
             let granule = self.contents.granules.get(&(object, first));
-            granule.is_some_and(|granule| granule.is_charged_alone((page - first) as usize))
+            granule.is_some_and(|granule| granule.table().is_charged_alone((page - first) as usize))
         };
         (bytes.start / PAGE..bytes.end.div_ceil(PAGE)).filter(|page| !is_own(page)).count() as u64 * PAGE
     }

@@ -103,10 +103,11 @@ fn a_granule_can_be_written_however_many_others_have_been() {
     let mut image = with_heap(MB);
     let mut expected = vec![0; MB as usize];
     image.read(HEAP, 0, &mut expected).unwrap();
-    // As many as the memfd has slots. Each keeps its home, if it got one, though it is empty again.
-    let granules = 1 << 19;
+    // As many as the memfd has slots. Each keeps its home, if it got one, since that is mapped.
+    let (granules, mut mappings) = (1 << 19, Vec::new());
     for granule in 1..granules {
         image.write(HEAP, granule * GRANULE, &[1]).unwrap();
+        mappings.push(image.lay_out(HEAP, granule * GRANULE..granule * GRANULE + 2 * PAGE).lease);
         image.zero(HEAP, granule * GRANULE..granule * GRANULE + PAGE).unwrap();
         if granule % 1000 == 0 {
             commit(&mut image);
@@ -143,6 +144,58 @@ fn freed_pages_go_back_to_the_host() {
     commit(&mut image);
     assert_eq!(image.touched_bytes(), MB);
     wait_until_resident_is_at_most(&image, MB);
+}
+
+#[test]
+fn a_granule_goes_with_its_last_page() {
+    let (mut image, mut backup) = (with_heap(PAGE), Image::new().unwrap());
+    copy(image.export(0), &mut backup);
+    let before = image.table_bytes();
+    let blocks = (1..300).map(|granule| granule * GRANULE + granule * PAGE);
+    let changes: [fn(&mut Image, u64); 3] = [
+        |image, at| image.write(HEAP, at, &[1; 2 * PAGE as usize]).unwrap(),
+        |image, at| image.move_range(HEAP, at..at + PAGE, at + (1 << 40)).unwrap(),
+        |image, at| {
+            [at + PAGE, at + (1 << 40)].into_iter().for_each(|at| image.zero(HEAP, at..at + PAGE).unwrap())
+        },
+    ];
+    for change in changes {
+        blocks.clone().for_each(|at| change(&mut image, at));
+        backup.apply(image.index() + 1, &image.cut(image.index() + 1)).unwrap();
+        image.settle(image.index());
+    }
+    blocks.for_each(|at| image.write(HEAP, at, b"taken back").unwrap());
+    image.roll_back();
+    for image in [image, backup] {
+        assert_eq!((image.granules(HEAP).count(), image.table_bytes()), (1, before));
+    }
+}
+
+#[test]
+fn the_tables_of_sparse_pages_take_less_than_half_as_much_as_those() {
+    let mut image = with_heap(0);
+    (1..=1000).for_each(|granule| image.write(HEAP, granule * GRANULE - 1, &[1]).unwrap());
+    assert!(image.table_bytes() < image.touched_bytes() / 2, "{} bytes", image.table_bytes());
+    image.drop_object(HEAP).unwrap();
+    assert_eq!(image.table_bytes(), 0);
+}
+
+#[test]
+fn workers_have_small_tables_in_a_copy_too_whatever_their_parent_has_rewritten() {
+    let mut image = with_heap(8 * MB);
+    for worker in (2..200).map(ObjectId) {
+        image.clone_object(HEAP, worker).unwrap();
+        (0..8 * MB)
+            .step_by(GRANULE as usize)
+            .for_each(|at| image.write(worker, at + worker.0 * PAGE, &[1]).unwrap());
+    }
+    (0..8 * MB).step_by(8 * PAGE as usize).for_each(|at| image.write(HEAP, at, b"rewritten").unwrap());
+    commit(&mut image);
+    assert!(image.table_bytes() < (image.touched_bytes() - 8 * MB) / 2, "{} bytes", image.table_bytes());
+    let mut backup = Image::new().unwrap();
+    copy(image.export(0), &mut backup);
+    assert_eq!(backup.digest(), image.digest());
+    assert!(backup.table_bytes() <= image.table_bytes(), "{} bytes", backup.table_bytes());
 }
 
 #[test]

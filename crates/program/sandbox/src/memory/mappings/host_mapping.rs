@@ -98,7 +98,12 @@ impl HostMapping {
     pub fn of_layout(object: ObjectId, range: Range<u64>, layout: Layout, access: Access) -> Self {
         let origin = Some(Origin::in_image(&layout, &range, access));
         let kind = Kind::Private(object, layout.offset.map_or(Beneath::Zeros, |_| Beneath::Image));
-        Self { origin, _holds: [layout.pin, layout.tally], ..Self::new(range, kind, access.write) }
+        debug_assert_eq!(layout.offset.is_some(), layout.pin.is_some() != layout.lease.is_some());
+        Self {
+            origin,
+            _holds: [layout.pin.or(layout.lease), layout.tally],
+            ..Self::new(range, kind, access.write)
+        }
     }
 
     /// For live pages that start at this place in their memfd.

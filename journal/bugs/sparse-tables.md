@@ -1,0 +1,18 @@
+# Sparse pages cost replicas ten times what `--memory` counted
+Area: The kernel and memory
+
+- **Found by** an independent check of memory and files, by a model.
+- **Showed.** A server with `--memory 400M` wrote one page in each 2 MB. At 351 MB each replica had 3.2 GB and was killed, again after each load, and the service held.
+  150 forked workers that each wrote one word in every 2 MB of a heap added 120 MB to the program, and 1,100 MB more to each replica.
+- **Cause.** A granule's table had 64 bytes for every page up to the highest, so up to 32 kB for one page. A child's first write copied all of it. Nothing counted tables.
+- **Fix.**
+  - A table is made of pieces of 16 pages, which are shared copy-on-write. A lone page takes 1.5 kB, and so does a child's first write in a granule.
+  - An export sends a shared table or piece as one item, and an import shares it. By frames alone, a copy had a whole table for each worker whose parent had rewritten some pages. The format is the same.
+  - The image counts its tables exactly. The limit counts the larger of pages and tables, so forks fail near it as other objects do. One that takes the tables past it has its process killed.
+  - The bound on host mappings in all follows from the limit, since each may take a page of page tables. It was 512,000 for any limit, which is over 2 GB.
+- **Tests.** `costs::the_tables_of_sparse_pages_*` and `costs::workers_have_small_tables_*`, in `image`; the sandbox's `multiplying::forks_end_when_their_tables_reach_the_limit`.
+- **Runs.** With 80,000 lone pages, or 312 MB, a backup has 469 MB of heap and page tables beside them. The server fills its 400 MB, with a longest wait of 0.3 s.
+- **Cost.** A patched page touches one more line of the cache, which is fetched ahead.
+- **Not chosen.** Adding the tables to the pages. The same server would then have been killed at 73% of its limit, and every forking server would have had less room than before.
+  Giving sparse granules no home would save their page tables, but a heap's first pages would then lie apart from the rest, and each mapping would have to copy them.
+- **Not mended.** The page tables that a process fills in a wide mapping are not counted, and have no bound but the number of processes.
