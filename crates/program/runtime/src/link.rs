@@ -7,10 +7,8 @@ use platform::layout::{ANSWER, INBOX, REQUEST, STATUS};
 use platform::{LABELS, Status, executable_base};
 use serde::de::DeserializeOwned;
 
-use crate::protocol::Message;
+use crate::protocol::{FULL_REQUEST, Message};
 
-/// A request that has grown to this is sent, though nothing waits for it.
-const FULL: usize = 1 << 20;
 const ENOSYS: i64 = -38;
 
 /// The length of the request so far.
@@ -24,7 +22,7 @@ pub(crate) fn status() -> &'static Status {
 
 /// Adds to the next request.
 pub(crate) fn tell(message: &Message) {
-    if LENGTH.load(Relaxed) >= FULL {
+    if LENGTH.load(Relaxed) >= FULL_REQUEST {
         flush();
     }
     let length = LENGTH.load(Relaxed);

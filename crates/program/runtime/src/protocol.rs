@@ -13,6 +13,8 @@ use state::{Moment, ObjectId, RecordKey, StateVersion};
 
 /// The most bytes of an object, or of randomness, in one message.
 pub const MAX_TRANSFER: usize = 256 << 10;
+/// A request that has grown to this is sent, though nothing waits for it. So no message begins later in one.
+pub const FULL_REQUEST: usize = 1 << 20;
 /// A process whose space has ended keeps its mappings for the next, if they are no more than this.
 pub const MAX_LEFTOVERS: usize = 128;
 /// The most mappings in [`Message::OpenAll`].

@@ -77,7 +77,7 @@ impl Sandbox {
         let mut cut = collected?;
         self.show_memory_used();
         self.records
-            .note_counted_pages(self.memory.image.touched_bytes().saturating_sub(self.forgiven_pages));
+            .note_counted_pages(self.memory.image.counted_bytes().saturating_sub(self.forgiven_pages));
         self.format.write(&mut self.memory.image, |sink| self.records.save_changes(sink));
         self.memory.survey(index);
         finish(&mut self.memory.image, &cut.output);

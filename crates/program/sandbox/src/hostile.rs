@@ -311,3 +311,22 @@ fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
     sandbox.serve(&postcard::to_stdvec(&Message::Saved { mark: 0, exit: None, disk }).unwrap()).unwrap();
     assert_eq!(sandbox.output.disk.bytes, limit);
 }
+
+#[test]
+fn a_request_of_much_honest_work_is_served_in_slices() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut sandbox, heap) = (sandbox_in(folder.path()), ObjectId(1000));
+    let pages = (0..500).map(|granule| Message::Write(heap, granule * GRANULE, b"held"));
+    let forks = (2000..3000)
+        .map(ObjectId)
+        .flat_map(|copy| [Message::Clone { original: heap, copy }, Message::Drop(copy)]);
+    let messages =
+        [Message::Create(heap)].into_iter().chain(pages).chain(forks).chain([Message::Measure(heap)]);
+    let request = messages.fold(Vec::new(), |request, it| postcard::to_extend(&it, request).unwrap());
+    let (mut unserved, mut slices) = (request.len(), 0);
+    while unserved > 0 {
+        (unserved, slices) = (sandbox.serve(&request[request.len() - unserved..]).unwrap(), slices + 1);
+    }
+    assert!(slices > 1);
+    assert_eq!(postcard::from_bytes(&sandbox.answer), Ok(500 * PAGE));
+}

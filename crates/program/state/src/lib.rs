@@ -30,9 +30,10 @@ pub use journey::{Journey, Postmark, Realm, TAKES_BACK};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
 pub use record::{
-    DEFERRED_KINDS, Fetch, Key, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, Saved,
-    is_deferred,
+    DEFERRED_KINDS, Fetch, Key, Kind, LONGEST_RECORD, LoadError, MemoryRecords, RecordKey, RecordSink,
+    RecordSource, Saved, is_deferred,
 };
+pub use rows::Rows;
 pub use sample::{Sample, Sampler};
 pub use sum::sum_at;
 pub use table::{Map, Single, Table};

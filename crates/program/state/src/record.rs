@@ -35,6 +35,9 @@ impl RecordKey {
     }
 }
 
+/// A record travels in one message. Whoever makes a row keeps it shorter than this, whatever a program asks for.
+pub const LONGEST_RECORD: usize = 16 << 20;
+
 /// The kinds that are loaded with [`RecordSource::defer`]: inodes, names and extended attributes.
 pub const DEFERRED_KINDS: [Kind; 3] = [Kind(32), Kind(33), Kind(35)];
 
@@ -212,6 +215,7 @@ macro_rules! id {
 pub(crate) fn put(sink: &mut dyn RecordSink, key: RecordKey, value: &impl Serialize, buffer: &mut Vec<u8>) {
     buffer.clear();
     append(value, buffer);
+    debug_assert!(buffer.len() <= LONGEST_RECORD, "{key:?} has {} bytes", buffer.len());
     sink.put(key, buffer);
 }
 

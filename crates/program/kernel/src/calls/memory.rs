@@ -41,6 +41,7 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
         cx.map(Area::anonymous(added, cx.granted(Protection::READ | Protection::WRITE)))?;
     } else {
         cx.note_peak_before_freeing(old_top - new_top);
+        cx.make_way(&(new_top..old_top))?;
         cx.unmap(&(new_top..old_top));
     }
     cx.kernel.memory.spaces[cx.space].heap.end = wanted;
@@ -57,7 +58,7 @@ fn mmap(
     offset: u64,
 ) -> Outcome {
     let protection = cx.granted(Protection::from_bits_truncate(protection as u8));
-    if cx.progress.resumed {
+    if cx.progress.note != 0 {
         return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection, flags);
     }
     require(offset.is_multiple_of(PAGE_SIZE), Errno::EINVAL)?;
@@ -109,6 +110,9 @@ fn mmap(
     let commits = if shared { area.view.is_none() } else { protection.contains(Protection::WRITE) };
     if commits && flags & MAP_NORESERVE == 0 {
         cx.check_commit(area.len())?;
+    }
+    if matches!(placement, Placement::Over(_)) {
+        cx.make_way(&(area.start..area.end))?;
     }
     match area.view {
         None if shared => map_shared_memory(cx, area)?,
@@ -207,12 +211,11 @@ fn munmap(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
         .memory
         .area_at(cx.space, addr)
         .is_some_and(|area| area.start < addr && area.end > range.end);
-    if splits {
+    if splits && !cx.progress.resumed {
         cx.check_area_count()?;
     }
     cx.note_peak_before_freeing(len);
-    cx.unmap(&range);
-    Ok(0)
+    cx.unmap_in_steps(&range)
 }
 
 fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcome {
@@ -269,10 +272,12 @@ fn mremap(
     require(new_len > 0, Errno::EINVAL)?;
     cx.note_peak_before_freeing((old.end - old.start).saturating_sub(new_len));
     let kept = old.start..old.end.min(old.start + new_len);
+    let dropped = kept.end..old.end;
     let area = *cx.kernel.memory.area_at(cx.space, old.start).ok_or(Errno::EFAULT)?;
 
     if flags & MREMAP_FIXED == 0 && old.start + new_len <= old.end {
-        cx.unmap(&(kept.end..old.end));
+        cx.make_way(&dropped)?;
+        cx.unmap(&dropped);
         return Ok(old.start.0);
     }
     require(kept.end <= area.end, Errno::EFAULT)?;
@@ -285,8 +290,10 @@ fn mremap(
         let to = page_range(target, new_len).map_err(|_| Errno::EINVAL)?;
         require(to.end <= old.start || old.end.max(old.start + 1) <= to.start, Errno::EINVAL)?;
         cx.place(Placement::Over(target), new_len)?;
+        cx.make_way(&to)?;
+        cx.make_way(&dropped)?;
         cx.unmap(&to);
-        cx.unmap(&(kept.end..old.end));
+        cx.unmap(&dropped);
         to
     } else if cx.grow_in_place(&part, new_len).is_ok() {
         return Ok(old.start.0);
@@ -340,9 +347,20 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
         _ => advice == MADV_POPULATE_WRITE && has_uncopied(cx, part),
     };
     let evicts = matches!(advice, MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT);
-    let locked = cx.kernel.memory.marks.within((cx.space, Mark::Locked), &range).into_iter().find(|_| evicts);
+    let locked = evicts
+        .then(|| cx.kernel.memory.marks.within((cx.space, Mark::Locked), &range).into_iter().next())
+        .flatten();
     cx.in_steps(&(range.start..locked.as_ref().map_or(range.end, |it| it.start)), copies, |cx, step| {
-        cx.kernel.memory.parts(cx.space, step).iter().try_for_each(|part| act(cx, part))
+        let mut parts = cx.kernel.memory.parts(cx.space, step);
+        if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_FREE) {
+            // As in `unmap`, anonymous neighbours go together.
+            parts.dedup_by(|next, part| {
+                let joins = part.view.is_none() && next.view.is_none();
+                part.end = if joins { next.end } else { part.end };
+                joins
+            });
+        }
+        parts.iter().try_for_each(|part| act(cx, part))
     })?;
     require(locked.is_none(), Errno::EINVAL)?;
     // madvise(2) acts on what is mapped, and reports the gaps afterwards.

@@ -7,8 +7,7 @@ use linux_raw_sys::general::RLIMIT_AS;
 use model::Sysctl;
 
 use super::{Area, Mark, Memory, Sharing, SpaceId, View};
-use crate::call::{Call, Outcome, require};
-use crate::fs;
+use crate::call::{Call, require};
 
 /// Kept free below the stack, so that an overflow faults.
 const STACK_GUARD: u64 = 128 << 20;
@@ -64,11 +63,15 @@ impl Area {
 }
 
 impl Memory {
-    /// The parts of areas that lie in a range.
     pub fn parts(&self, space: SpaceId, range: &Range<GuestAddr>) -> Vec<Area> {
+        self.parts_in(space, range).collect()
+    }
+
+    /// The parts of areas that lie in a range.
+    pub fn parts_in(&self, space: SpaceId, range: &Range<GuestAddr>) -> impl Iterator<Item = Area> {
         let areas =
             self.areas_from(space, range.start).take_while(|area| area.start.max(range.start) < range.end);
-        areas.map(|area| area.part(range)).collect()
+        areas.map(|area| area.part(range))
     }
 
     /// Like [`Memory::parts`], but `ENOMEM` if some of the range is not mapped.
@@ -118,8 +121,13 @@ impl Call<'_> {
         require(range.end <= top, Errno::ENOMEM)?;
         require(range.start >= USER_BOTTOM, Errno::EPERM)?;
         require(!matches!(placement, Placement::Only(_)) || is_free(memory, range.start), Errno::EEXIST)?;
-        let replaced: u64 = memory.parts(self.space, &range).iter().map(Area::len).sum();
-        require(mapped_bytes + len - replaced <= self.limit(RLIMIT_AS), Errno::ENOMEM)?;
+        if let excess @ 1.. = (mapped_bytes + len).saturating_sub(self.limit(RLIMIT_AS)) {
+            let mut replaced = self.kernel.memory.parts_in(self.space, &range).scan(0, |sum, part| {
+                *sum += part.len();
+                Some(*sum)
+            });
+            require(replaced.any(|sum| sum >= excess), Errno::ENOMEM)?;
+        }
         self.check_area_count()?;
         self.host.claim(self.space, range.clone());
         Ok(range)
@@ -156,12 +164,12 @@ impl Call<'_> {
             self.host.discard(self.space, range.clone());
             self.kernel.memory.marks.unmap(self.space, range);
         }
-        for part in parts {
-            if part.is_private_memory() {
-                self.host.zero_object(self.space.object(), part.start.0..part.end.0);
-            }
-            self.replace_part(&part, None);
+        // What lies between them is zero already, and the image frees a whole granule without looking at its pages.
+        let private = || parts.iter().filter(|part| part.is_private_memory());
+        if let Some((first, last)) = private().next().zip(private().next_back()) {
+            self.host.zero_object(self.space.object(), first.start.0..last.end.0);
         }
+        parts.iter().for_each(|part| self.replace_part(part, None));
     }
 
     pub fn protect(&mut self, range: &Range<GuestAddr>, protection: Protection) -> Result<(), Errno> {
@@ -181,27 +189,6 @@ impl Call<'_> {
             self.populate_locked(&(part.start..part.end));
         }
         require(mapped.end == range.end, Errno::ENOMEM)
-    }
-
-    /// Works on a range from its start, and pauses whenever that has meant copying a step's worth of files.
-    /// `copies` says for which areas `work` does that.
-    pub fn in_steps(
-        &mut self,
-        range: &Range<GuestAddr>,
-        copies: impl Fn(&Self, &Area) -> bool,
-        work: impl FnOnce(&mut Self, &Range<GuestAddr>) -> Result<(), Errno>,
-    ) -> Outcome {
-        let mut step = range.start + self.progress.done..range.end;
-        let mut room = fs::STEP;
-        for part in self.kernel.memory.parts(self.space, &step).iter().filter(|part| copies(self, part)) {
-            let Some(left) = room.checked_sub(self.file_bytes(part).next_multiple_of(PAGE_SIZE)) else {
-                step.end = part.start + room;
-                break;
-            };
-            room = left;
-        }
-        work(self, &step)?;
-        if step.end < range.end { self.pause(step.end - range.start) } else { Ok(0) }
     }
 
     /// How much of an area lies before the end of its file.

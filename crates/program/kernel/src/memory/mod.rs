@@ -15,6 +15,7 @@ mod overcommit;
 mod remap;
 mod replacing;
 mod space;
+mod steps;
 
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
-//! A mapping that takes another's place, and is copied from its file in turns.
+//! A mapping that takes the place of others in turns, because they are many or it is copied from its file.
 //!
-//! On Linux that is one step, so other threads may go on using the addresses. Here they have no rights until they are
-//! copied. So a thread of the space that faults or makes a call meanwhile is held back, and does it again afterwards.
+//! On Linux that is one step, so other threads may go on using the addresses. Here they can't be touched for a
+//! while. So a thread of the space that faults or makes a call meanwhile is held back, and does it again afterwards.
 
 use super::Memory;
 use crate::call::Call;

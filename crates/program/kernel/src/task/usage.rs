@@ -58,7 +58,7 @@ impl Kernel {
 
 impl Call<'_> {
     pub fn note_peak_before_freeing(&mut self, bytes: u64) {
-        if bytes >= LEAST_NOTED_FREE {
+        if bytes >= LEAST_NOTED_FREE && !self.progress.resumed {
             let peak = self.kernel.peak_of(self.host, self.pid);
             if peak != self.process().peak {
                 self.process_mut().peak = peak;

@@ -1,6 +1,6 @@
 //! What the program's memory takes, who is to blame for it, and what must go when that is too much.
 //!
-//! The image's pages count against the service's limit. Three kinds of memory don't, and each has an allowance:
+//! The image's pages count against the service's limit, or their tables if those are larger. Three kinds of memory don't, and each has an allowance:
 //! private copies that equal the image, live pages, and holes of the image that reading has filled.
 
 use kernel::SpaceId;
@@ -73,6 +73,10 @@ impl Accounting {
         }
     }
 
+    pub fn has_blamed(&self) -> bool {
+        !self.over_limit.is_empty()
+    }
+
     pub fn forget_blame(&mut self, space: SpaceId) {
         self.over_limit.remove(&space);
     }
@@ -105,12 +109,12 @@ impl Accounting {
     }
 
     /// The space to unmap, if there are too many host mappings.
-    pub fn space_with_too_many_mappings(mappings: &Mappings, tuning: &Tuning) -> Option<SpaceId> {
+    pub fn space_with_too_many_mappings(&self, mappings: &Mappings, tuning: &Tuning) -> Option<SpaceId> {
         let fullest = |all: &Index, most, most_in_all| {
             let (space, count) = (all.len() >= most).then(|| all.fullest())??;
             (count >= most || all.len() >= most_in_all).then_some(space)
         };
-        fullest(mappings, tuning.most_mappings, tuning.most_mappings_in_all())
+        fullest(mappings, tuning.most_mappings, tuning.most_mappings_in_all(self.page_limit))
             .or_else(|| fullest(mappings.demand_filled(), tuning.most_mappings / 2, usize::MAX))
     }
 

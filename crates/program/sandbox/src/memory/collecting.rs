@@ -10,7 +10,7 @@ use state::ObjectId;
 use super::comparing::Occasion;
 use super::dirty::{HotPages, Taken};
 use super::mappings::{HostMapping, PageName, runs_of};
-use super::{EVERYWHERE, Memory};
+use super::{EVERYWHERE, Memory, pages_of};
 use crate::Error;
 
 /// How many logs of carriers that have stopped are read at a glance.
@@ -42,11 +42,12 @@ impl Memory {
         const SLACK: u64 = 1 << 20;
         self.unshipped_bytes()
             > self.accounting.page_limit().saturating_sub(self.image.touched_bytes()) + SLACK
+            || self.accounting.has_blamed() && self.image.table_bytes() > self.accounting.page_limit()
     }
 
     /// While the service is past its memory limit: the space that has done most to take it there.
     pub fn take_greediest(&mut self) -> Option<SpaceId> {
-        self.accounting.take_greediest(self.image.touched_bytes())
+        self.accounting.take_greediest(self.image.counted_bytes())
     }
 
     /// Reads the logs of the carriers that are awake, and in turn those of some that have been.
@@ -113,7 +114,7 @@ impl Memory {
         self.read_fault_logs(process);
         let Taken { mut suspects, has_lost_some, mut hot } = self.dirty.take_space(space);
         let (most_hot, is_writable) =
-            ((self.dirty.most_unwatched() / PAGE) as usize, |page| self.mappings.is_writable(space, page));
+            (self.dirty.most_hot_pages(self.policy.tuning()), |page| self.mappings.is_writable(space, page));
         hot.begin_cut(&mut suspects, most_hot, self.policy.tuning(), is_writable);
 
         let (scanned, unprotected) = match self.platform.tracking() {
@@ -198,6 +199,21 @@ impl Memory {
         self.ship(dirty, None, Occasion::BetweenCuts)
     }
 
+    /// Those that can be written and have memory. A scan would be exact, but threads may be running.
+    fn pages_in_narrow_mappings(&mut self, space: SpaceId) -> Result<Vec<PageName>, Error> {
+        let (process, mut pages) = (self.mappings.process_of(space)?, Vec::new());
+        for mapping in self.mappings.within(space, &EVERYWHERE, |it| it.is_writable && !it.is_wide) {
+            if let Some((object, bytes)) = mapping.live_bytes() {
+                pages.extend(self.live.pages_with_memory(object, bytes)?);
+            } else {
+                let present = self.platform.present_pages(process, mapping.range.clone())?;
+                let addresses = pages_of(mapping.range).zip(present).filter(|(_, is_present)| *is_present);
+                pages.extend(addresses.map(|(address, _)| (space.object(), address)));
+            }
+        }
+        Ok(pages)
+    }
+
     /// Has the image count all that has been written so far. Threads may be running, so it all stays suspect.
     pub(super) fn charge_suspects(&mut self) -> Result<(), Error> {
         Vec::from_iter(self.dirty.carriers_that_ran())
@@ -205,15 +221,12 @@ impl Memory {
             .for_each(|carrier| self.read_fault_log(carrier));
         if !self.dirty.are_suspects_charged() {
             for space in self.dirty.spaces_with_suspects() {
-                let pages = match self.dirty.suspects_of(space) {
-                    (known, 0) => {
-                        known.filter_map(|at| self.mappings.at(space, at)?.writable_page(at)).collect()
-                    }
-                    _ => {
-                        let all = self.mappings.overlapping(space, &EVERYWHERE);
-                        all.flat_map(|mapping| self.dirty.suspects_in(space, mapping)).collect()
-                    }
-                };
+                let known = self.dirty.suspects_of(space).0;
+                let mut pages =
+                    Vec::from_iter(known.filter_map(|at| self.mappings.at(space, at)?.writable_page(at)));
+                if self.dirty.has_lost_some(space) {
+                    pages.extend(self.pages_in_narrow_mappings(space)?);
+                }
                 self.ship(pages, Some(space), Occasion::BetweenCuts)?;
             }
             self.dirty.note_suspects_charged();

@@ -53,7 +53,7 @@ impl Memory {
     ) -> Result<Vec<bool>, Error> {
         let mut verdicts = Vec::with_capacity(pages.len());
         for run in pages.chunk_by(|page, next| page.0 == next.0 && page.1 < next.1) {
-            let (object, before) = (run[0].0, self.image.touched_bytes());
+            let (object, before) = (run[0].0, self.image.counted_bytes());
             if self.image.is_file(object) {
                 let mut bytes = [0; PAGE as usize];
                 for &(_, offset) in run {
@@ -68,7 +68,7 @@ impl Memory {
             self.accounting.blame(
                 writer.unwrap_or(SpaceId::owning(object)),
                 before,
-                self.image.touched_bytes(),
+                self.image.counted_bytes(),
             );
         }
         Ok(verdicts)
@@ -146,7 +146,7 @@ impl Memory {
         };
         // Only patching shows who has passed the limit.
         let has_room =
-            self.image.touched_bytes() + self.image.unpatched_bytes() <= self.accounting.page_limit();
+            self.image.counted_bytes() + self.image.unpatched_bytes() <= self.accounting.page_limit();
         if !(occasion == Occasion::Cut && has_room) {
             self.image.patch_shipped();
         }

@@ -4,7 +4,7 @@
 //! An object is brought here by the *granule*, each of which has a slot in one memfd. Its pages come one by one,
 //! when they are first touched, so neither a promotion nor a `fork` copies anything beforehand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ pub(super) struct Granule {
     /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
     filled: Bitmap,
     is_own_memory: bool,
+    /// It is among [`Live::emptied`].
+    is_listed: bool,
 }
 
 pub(super) struct WideRun {
@@ -55,6 +57,8 @@ pub(super) struct Live {
     memory: Arc<SharedMemory>,
     lent: Option<LentFile>,
     granules: BTreeMap<GranuleName, Granule>,
+    /// Those that were left with no page that is known to be filled, the earliest first. Some may be gone, or in use again.
+    emptied: VecDeque<GranuleName>,
     /// Slots that are all hole, and where those begin that were never used.
     free: Vec<u64>,
     unused: u64,
@@ -82,7 +86,7 @@ fn offsets_of(start: u64, positions: Range<usize>) -> Range<u64> {
 /// Its pages are named by their offsets in the object, and ranges are of whole pages.
 impl Granule {
     fn new(slot: u64, absent: Bitmap) -> Self {
-        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false }
+        Self { slot, absent, filled: Bitmap::default(), is_own_memory: false, is_listed: false }
     }
 
     pub fn place(&self, offset: u64) -> u64 {
@@ -125,11 +129,6 @@ impl Granule {
         self.set(pages, |_| false, true);
     }
 
-    /// They are holes, and zeros are their right bytes.
-    pub fn note_zeroed(&mut self, pages: Range<u64>) {
-        self.set(pages, |_| false, false);
-    }
-
     /// They are holes, and the image holds some of them.
     fn note_only_in_image(&mut self, pages: Range<u64>, held: Bitmap) {
         debug_assert!(!self.is_own_memory);
@@ -151,6 +150,7 @@ impl Live {
             memory,
             lent: None,
             granules: BTreeMap::new(),
+            emptied: VecDeque::new(),
             free: Vec::new(),
             unused: OVERLAYS.end,
             stretches: Stretches::default(),
@@ -315,6 +315,32 @@ impl Live {
         self.get(object, offset).is_some_and(|granule| self.stretches.is_witnessed(granule.slot))
     }
 
+    /// For pages of a granule that are about to be holes, and zeros their right bytes. Gives the granule's place.
+    pub fn note_zeroed(&mut self, name: GranuleName, pages: Range<u64>) -> u64 {
+        let granule = self.granules.get_mut(&name).expect("it is live");
+        granule.set(pages, |_| false, false);
+        if granule.filled.is_empty() && !std::mem::replace(&mut granule.is_listed, true) {
+            self.emptied.push_back(name);
+        }
+        granule.slot
+    }
+
+    /// While more than `kept` have been emptied: the earliest that still seems empty. A wide mapping would bring
+    /// its own back at once.
+    pub fn take_emptied(&mut self, kept: usize) -> Option<GranuleName> {
+        while self.emptied.len() > kept {
+            let name = self.emptied.pop_front()?;
+            if let Some(granule) = self.granules.get_mut(&name)
+                && std::mem::take(&mut granule.is_listed)
+                && granule.filled.is_empty()
+                && !self.stretches.is_witnessed(granule.slot)
+            {
+                return Some(name);
+            }
+        }
+        None
+    }
+
     /// For pages of a granule that are holes now, and of which the image holds some.
     pub fn note_only_in_image(&mut self, image: &Image, object: ObjectId, pages: Range<u64>) {
         let granule = self.granules.get_mut(&(object, granule_start(pages.start))).expect("it is live");
@@ -328,6 +354,20 @@ impl Live {
             .granules_in(object, bytes)
             .map(|(start, _)| bytes.start.max(start)..bytes.end.min(start + GRANULE));
         parts.filter(|part| !part.is_empty()).collect()
+    }
+
+    /// Those of some pages in one granule that are no holes. Any that has been written is among them.
+    pub fn pages_with_memory(&self, object: ObjectId, pages: Range<u64>) -> Result<Vec<PageName>, Error> {
+        debug_assert_eq!(granule_start(pages.start), granule_start(pages.end - 1));
+        let Some(granule) = self.get(object, pages.start) else { return Ok(Vec::new()) };
+        let (mut found, mut data) = (Vec::new(), 0);
+        for page in pages_of(pages) {
+            if !granule.is_filled(page) && data < granule.place(page) {
+                data = self.memory.next_data(granule.place(page))?;
+            }
+            found.extend((granule.is_filled(page) || data == granule.place(page)).then_some((object, page)));
+        }
+        Ok(found)
     }
 
     /// Where an object's granules start that have absent pages.

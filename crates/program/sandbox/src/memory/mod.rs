@@ -139,6 +139,11 @@ impl Memory {
         image
     }
 
+    #[cfg(feature = "test-hooks")]
+    pub fn live_granules(&self) -> usize {
+        self.live.len()
+    }
+
     /// What the image's pages may take.
     pub fn set_page_limit(&mut self, bytes: u64) {
         self.accounting.set_page_limit(bytes);

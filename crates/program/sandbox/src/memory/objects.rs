@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use image::{GRANULE, OBJECT_LIMIT, PAGE};
+use image::{GRANULE, Image, OBJECT_LIMIT, PAGE};
 use kernel::SpaceId;
 use platform::Tracking;
 use state::ObjectId;
@@ -36,7 +36,19 @@ impl Memory {
     pub fn clone_object(&mut self, original: ObjectId, copy: ObjectId) -> Result<(), Error> {
         self.collect_from(SpaceId::owning(original), Occasion::BetweenCuts)?;
         self.collect_dirty(original, ALL)?;
-        Ok(self.image.clone_object(original, copy)?)
+        self.change_image(original, |image| image.clone_object(original, copy))
+    }
+
+    /// For a change that may add to the image's tables, which is the doing of the object's space.
+    fn change_image(
+        &mut self,
+        object: ObjectId,
+        change: impl FnOnce(&mut Image) -> Result<(), image::Error>,
+    ) -> Result<(), Error> {
+        let before = self.image.counted_bytes();
+        change(&mut self.image)?;
+        self.accounting.blame(SpaceId::owning(object), before, self.image.counted_bytes());
+        Ok(())
     }
 
     /// As of its space's last `clone_object` or cut, if not later.
@@ -56,7 +68,7 @@ impl Memory {
         let within = bytes.start.min(OBJECT_LIMIT)..bytes.end.min(OBJECT_LIMIT);
         self.discard_private_copies(object, &within)?;
         self.discard_live(object, within)?;
-        Ok(self.image.zero(object, bytes)?)
+        self.change_image(object, |image| image.zero(object, bytes))
     }
 
     pub fn move_pages(&mut self, object: ObjectId, from: Range<u64>, to: u64) -> Result<(), Error> {
@@ -76,7 +88,7 @@ impl Memory {
             }
         }
         self.collect_dirty(object, from.clone())?;
-        self.image.move_range(object, from.clone(), to)?;
+        self.change_image(object, |image| image.move_range(object, from.clone(), to))?;
         self.discard_live(object, from)?;
         self.discard_live(object, onto.clone())?;
         for part in self.live.overlapping(object, &onto) {
@@ -216,9 +228,7 @@ impl Memory {
                 unmapped.push((object, start));
                 continue;
             }
-            let granule = self.live.get_mut(object, start).expect("it was just found");
-            granule.note_zeroed(whole_pages(&part));
-            let place = granule.place(part.start);
+            let place = self.live.note_zeroed((object, start), whole_pages(&part)) + (part.start - start);
             self.live.memory().erase(place..place + (part.end - part.start))?;
             if self.platform.tracking() == Tracking::Trapped {
                 self.protect_holes(object, whole_pages(&part))?;

@@ -78,8 +78,8 @@ impl Memory {
     }
 
     fn lay_out(&mut self, fault: &Fault, range: Range<u64>, plan: &PrivatePlan) -> Layout {
-        // Only a fault log has us look at what reading holes has taken, however the program goes on. And if that
-        // log overruns, we may read all of a space's holes at once.
+        // Only a fault log has us look at what reading holes has taken, however the program goes on. And it
+        // may read all of a space's holes between two looks.
         if plan.maps_sparse_slots
             && self.accounting.may_map_sparse_slots()
             && self.platform.tracking() == Tracking::Logged

@@ -8,14 +8,16 @@ use platform::{Access, Tracking};
 use runtime::protocol::Writes;
 use state::ObjectId;
 
-use super::accounting::{Accounting, Usage};
+use super::accounting::Usage;
 use super::comparing::Occasion;
 use super::live::granule_start;
 use super::mappings::{HostMapping, runs_of};
-use super::{EVERYWHERE, Memory, now, pages_of};
+use super::{EVERYWHERE, Memory, now};
 use crate::Error;
 
 const READ_ONLY: Access = Access { write: false, execute: false };
+/// Room is made at each fault, and few of those add as many granules.
+const EMPTIED_AT_ONCE: usize = 4;
 
 impl Memory {
     /// Ships the private copies in a range that is about to be unmapped. Threads may be running, and can write there no more.
@@ -94,11 +96,12 @@ impl Memory {
         }
         self.gather_suspects(space, &gone)?;
         gone.retain(|mapping| !mapping.is_private());
-        let suspects_all = !gone.is_empty() && self.has_unlogged_faults(space)?;
+        let suspects_all =
+            !gone.is_empty() && (self.dirty.has_lost_some(space) || self.has_unlogged_faults(space)?);
         for mapping in gone {
-            let pages: Vec<_> = match suspects_all && !mapping.is_wide {
-                true => pages_of(mapping.range.clone()).filter_map(|at| mapping.writable_page(at)).collect(),
-                false => self.dirty.suspects_in(space, &mapping).collect(),
+            let pages = match mapping.live_bytes().filter(|_| suspects_all && !mapping.is_wide) {
+                Some((object, bytes)) => self.live.pages_with_memory(object, bytes)?,
+                None => self.dirty.suspects_in(space, &mapping).collect(),
             };
             self.dirty.mark_dirty(pages);
         }
@@ -157,7 +160,8 @@ impl Memory {
 
     /// Keeps mappings, private copies, filled holes and live pages within their bounds. What is dropped faults in again.
     pub fn make_room(&mut self) -> Result<(), Error> {
-        while let Some(space) = Accounting::space_with_too_many_mappings(&self.mappings, self.policy.tuning())
+        while let Some(space) =
+            self.accounting.space_with_too_many_mappings(&self.mappings, self.policy.tuning())
         {
             self.unmap_space(space)?;
         }
@@ -165,6 +169,13 @@ impl Memory {
         {
             self.unmap_space(space)?;
             self.policy.note_eviction(now());
+        }
+
+        for _ in 0..EMPTIED_AT_ONCE {
+            let Some((object, start)) = self.live.take_emptied(self.policy.tuning().most_emptied) else {
+                break;
+            };
+            self.evict(object, start)?;
         }
 
         let allowed = self.accounting.allowed_holes(self.usage(), self.policy.tuning());

@@ -34,7 +34,7 @@ impl HotPages {
         tuning: &Tuning,
         may_open: impl Fn(u64) -> bool,
     ) {
-        self.most_open = most_open.min(tuning.most_hot_pages);
+        self.most_open = most_open;
         std::mem::swap(&mut self.written, &mut self.spare);
         let Self { open, written, spare, .. } = self;
         let mut room = MAX_REMEMBERED.saturating_sub(spare.len());
@@ -69,6 +69,11 @@ impl HotPages {
             open.append(&mut opened);
             open.sort();
         }
+    }
+
+    /// How many are open.
+    pub fn len(&self) -> usize {
+        self.open.len()
     }
 
     fn place_of(&self, page: u64) -> usize {

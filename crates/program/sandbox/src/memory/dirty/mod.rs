@@ -21,6 +21,7 @@ use state::ObjectId;
 pub use self::hot_pages::HotPages;
 use self::page_set::PageSet;
 use super::mappings::{HostMapping, Mappings, PageName, intersection};
+use super::policy::Tuning;
 use super::stretches::{STRETCH, stretch_start};
 
 #[derive(Default)]
@@ -44,6 +45,8 @@ pub struct DirtyTracker {
     /// The sum of their counts, and what that was when the image was last charged for them.
     suspects: u64,
     charged_suspects: u64,
+    /// Of all spaces, but one that is being collected.
+    hot_pages: usize,
     dirty: BTreeSet<PageName>,
     /// By their first pages. A process that has a wide mapping there may have had faults that no log shows.
     doubted: BTreeSet<PageName>,
@@ -89,6 +92,7 @@ impl DirtyTracker {
             spaces: FxHashMap::default(),
             suspects: 0,
             charged_suspects: 0,
+            hot_pages: 0,
             dirty: BTreeSet::new(),
             doubted: BTreeSet::new(),
             have_run: FxHashSet::default(),
@@ -103,11 +107,20 @@ impl DirtyTracker {
     }
 
     pub fn remove_space(&mut self, id: SpaceId) {
-        self.suspects -= self.spaces.remove(&id).map_or(0, |space| space.count());
+        if let Some(space) = self.spaces.remove(&id) {
+            self.suspects -= space.count();
+            self.hot_pages -= space.hot.len();
+        }
     }
 
     pub fn most_unwatched(&self) -> u64 {
         self.most_unwatched
+    }
+
+    /// For the space that is being collected. No epoch's size counts them, so all spaces together have a bound too.
+    pub fn most_hot_pages(&self, tuning: &Tuning) -> usize {
+        let left = tuning.most_hot_pages_in_all().saturating_sub(self.hot_pages);
+        ((self.most_unwatched / PAGE) as usize).min(tuning.most_hot_pages).min(left)
     }
 
     pub fn set_most_unwatched(&mut self, bytes: u64) {
@@ -172,6 +185,7 @@ impl DirtyTracker {
     /// For a range that can be written no more. Its hot pages become ordinary suspects.
     pub fn suspect_hot_pages(&mut self, id: SpaceId, range: &Range<u64>) {
         let hot = self.suspects_mut(id).space.hot.forget(range);
+        self.hot_pages -= hot.len();
         self.suspect(id, hot);
     }
 
@@ -196,7 +210,7 @@ impl DirtyTracker {
         self.spaces[&id].lost > 0
     }
 
-    /// The suspects that may have been written through a mapping. Of a wide one, only a scan finds those that were lost.
+    /// The known suspects that may have been written through a mapping. Those that were lost are not among them.
     pub fn suspects_in(&self, id: SpaceId, mapping: &HostMapping) -> impl Iterator<Item = PageName> {
         let space = &self.spaces[&id];
         let pages = mapping
@@ -204,13 +218,14 @@ impl DirtyTracker {
             .clone()
             .step_by(PAGE as usize)
             .take_while(|_| mapping.is_writable && !mapping.is_wide);
-        let in_narrow = pages.filter(|page| space.lost > 0 || space.suspects.contains(*page));
+        let in_narrow = pages.filter(|page| space.suspects.contains(*page));
         let in_wide =
             space.suspects.iter().take_while(|_| mapping.is_wide).filter(|it| mapping.range.contains(it));
         in_narrow.chain(in_wide).filter_map(|page| mapping.writable_page(page))
     }
 
     pub fn take_space(&mut self, id: SpaceId) -> Taken {
+        self.hot_pages -= self.spaces[&id].hot.len();
         let Suspects { space, total } = self.suspects_mut(id);
         *total -= space.count();
         Taken {
@@ -221,7 +236,9 @@ impl DirtyTracker {
     }
 
     pub fn give_back(&mut self, id: SpaceId, hot: HotPages) {
-        self.suspects_mut(id).space.hot = hot;
+        self.hot_pages += hot.len();
+        let old = std::mem::replace(&mut self.suspects_mut(id).space.hot, hot);
+        debug_assert_eq!(old.len(), 0);
     }
 
     pub fn mark_dirty(&mut self, live_pages: impl IntoIterator<Item = PageName>) {
@@ -255,6 +272,7 @@ impl DirtyTracker {
 
     pub fn check_invariants(&self, mappings: &Mappings) {
         assert_eq!(self.suspects, self.spaces.values().map(Space::count).sum::<u64>());
+        assert_eq!(self.hot_pages, self.spaces.values().map(|it| it.hot.len()).sum::<usize>());
         assert_eq!(self.have_run, self.carriers_that_ran().collect());
         assert_eq!(self.have_run.len(), self.to_glance_at.len());
         assert_eq!(self.spaces.len(), mappings.spaces().len());
@@ -263,5 +281,27 @@ impl DirtyTracker {
             assert!(hot.is_sorted_by(|page, next| page < next));
             assert!(hot.iter().all(|&page| mappings.is_writable(id, page)), "{hot:x?} can't all be written");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hot_pages_of_many_spaces_have_one_bound() {
+        let (mut dirty, tuning) = (DirtyTracker::new(), Tuning::DEFAULT);
+        let spaces = (0..100).map(SpaceId);
+        spaces.clone().for_each(|id| dirty.add_space(id));
+        for id in (0..tuning.hot_epochs).flat_map(|_| spaces.clone()) {
+            dirty.suspect(id, (0..tuning.most_hot_pages as u64).map(|page| page * PAGE));
+            let Taken { mut suspects, mut hot, .. } = dirty.take_space(id);
+            hot.begin_cut(&mut suspects, dirty.most_hot_pages(&tuning), &tuning, |_| true);
+            dirty.give_back(id, hot);
+        }
+        let hot_pages = dirty.spaces.values().map(|it| it.hot.len());
+        assert_eq!(hot_pages.sum::<usize>(), tuning.most_hot_pages_in_all());
+        dirty.remove_space(SpaceId(0));
+        assert_eq!(dirty.most_hot_pages(&tuning), tuning.most_hot_pages);
     }
 }

@@ -98,6 +98,7 @@ impl Dice {
             most_overlay_bytes: bound(usual.most_overlay_bytes, [PAGE, 2 * PAGE, 8 * PAGE]),
             most_blob_bytes: bound(usual.most_blob_bytes, [0, 1 << 20, 4 << 20]),
             allowance: bound(usual.allowance, [0, 16 * PAGE, GRANULE]),
+            most_emptied: self.one_of([0, 0, 2, 64]),
             hot_epochs: self.one_of([1, 2, 4]),
             most_hot_pages: self.one_of([0, 3, 1024, 1024]),
             few_mappings: self.one_of([0, 2]),

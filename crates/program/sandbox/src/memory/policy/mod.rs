@@ -289,6 +289,9 @@ impl FaultPolicy {
     /// A granule whose copies are to be dropped. Any is legal, even one that no longer exists.
     pub fn plan_drop(&mut self, stats: &Stats, now: Moment) -> Option<GranuleName> {
         if now >= self.sweep.period_ends() {
+            for (space, history) in &mut self.histories {
+                history.copies_read_in.retain(|start, _| stats.image.count_pages(space.object(), *start) > 0);
+            }
             let (own, shared) = self.count_copies(stats);
             self.sweep.end_period(now, own, (shared, stats.image.touched_bytes()), &self.tuning);
         }

@@ -13,6 +13,8 @@ pub struct Tuning {
     /// For one space: half of what the host allows a process by default.
     pub most_mappings: usize,
     pub most_granules: usize,
+    /// So many live granules stay though all of their pages have been freed, since the program may use them again.
+    pub most_emptied: usize,
     pub most_overlay_bytes: u64,
     /// The sizes of all base files that have been mapped. Beyond it their copies start afresh.
     pub most_blob_bytes: u64,
@@ -100,6 +102,7 @@ impl Tuning {
     pub const DEFAULT: Self = Self {
         most_mappings: 32_000,
         most_granules: 128_000,
+        most_emptied: 64,
         most_overlay_bytes: OVERLAYS.end,
         most_blob_bytes: 1 << 39,
         allowance: 256 << 20,
@@ -152,7 +155,12 @@ impl Tuning {
         most_copied_at_a_restore: 16 << 20,
     };
 
-    pub fn most_mappings_in_all(&self) -> usize {
-        16 * self.most_mappings
+    pub fn most_hot_pages_in_all(&self) -> usize {
+        16 * self.most_hot_pages
+    }
+
+    /// Each may take a page of the host's page tables, and those must follow from the memory limit too.
+    pub fn most_mappings_in_all(&self, page_limit: u64) -> usize {
+        (4 * self.most_mappings + (page_limit / (2 * PAGE)) as usize).min(16 * self.most_mappings)
     }
 }
