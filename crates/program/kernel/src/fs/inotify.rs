@@ -184,8 +184,11 @@ impl Watchers {
         })
     }
 
-    fn count(&self, instance: Inotify) -> usize {
-        self.counts.get(&instance).copied().unwrap_or_else(|| self.ends(instance).count())
+    fn count(&mut self, instance: Inotify) -> usize {
+        if !self.counts.contains_key(&instance) {
+            self.counts.insert(instance, self.ends(instance).count());
+        }
+        self.counts[&instance]
     }
 }
 
@@ -287,5 +290,24 @@ impl FileOps for Inotify {
         watchers.instances.remove(self);
         watchers.events.clear(*self);
         watchers.counts.remove(self);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use state::{MemoryRecords, Saved};
+
+    use super::*;
+
+    #[test]
+    fn a_restored_queue_is_counted_only_once() {
+        let (mut watchers, mut records, instance) =
+            (Watchers::default(), MemoryRecords::default(), Inotify(1));
+        (0..100)
+            .for_each(|cookie| watchers.events.get_mut(instance).push(&encode(1, IN_MODIFY, cookie, b"log")));
+        watchers.save_changes(&mut records);
+        let mut restored = Watchers::load(&records).unwrap();
+        assert_eq!(restored.count(instance), 100);
+        assert_eq!(restored.counts.get(&instance), Some(&100));
     }
 }
