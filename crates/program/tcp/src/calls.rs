@@ -5,7 +5,7 @@
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
-use state::Moment;
+use state::{Moment, Rows as _};
 
 use crate::buffers::has_room_to_write;
 use crate::packet::HEADERS;
@@ -357,6 +357,11 @@ impl Stack {
     /// Every socket, with those that no descriptor refers to.
     pub fn sockets(&self) -> impl Iterator<Item = (SocketId, Info)> + '_ {
         self.saved.sockets.keys().map(|id| (*id, self.info(*id)))
+    }
+
+    /// In the order of their ids.
+    pub fn sockets_from(&self, first: SocketId) -> impl Iterator<Item = (SocketId, Info)> + '_ {
+        self.saved.sockets.in_order_from(first).map(|(id, _)| (id, self.info(id)))
     }
 
     /// What `poll` would say.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
-use super::Node;
+use super::{Listing, Node};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Descriptors, FileId, OpenFile, OpenFlags, Ready, Stat, TableId};
@@ -184,9 +184,9 @@ pub(crate) fn has_locks(kernel: &Kernel) -> bool {
 }
 
 /// The text of `/proc/locks`.
-pub(super) fn list_locks(kernel: &Kernel) -> String {
+pub(super) fn list_locks(kernel: &Kernel, out: &mut Listing) {
     if !has_locks(kernel) {
-        return String::new();
+        return;
     }
     let files =
         FxHashMap::from_iter(kernel.files.open.values().map(|file| (Lockable::of(kernel, file), file)));
@@ -196,9 +196,10 @@ pub(super) fn list_locks(kernel: &Kernel) -> String {
         let descriptors = kernel.files.descriptors.list(thread.files, Descriptors::ALL);
         openers.extend(descriptors.map(|(_, descriptor)| (descriptor.file, thread.pid)));
     }
-    let locks =
-        kernel.fs.locks.held.iter().filter_map(|((target, _), lock)| Some((*files.get(target)?, lock)));
-    let describe = |(row, (file, lock)): (u32, (&OpenFile, &Lock))| {
+    let locks = kernel.fs.locks.held.range(out.first::<(Lockable, u64)>()..);
+    let locks = locks.filter_map(|(key, lock)| Some((*key, (*files.get(&key.0)?, lock))));
+    out.rows(locks, |before, (file, lock)| {
+        let row = before + 1;
         let Stat { device, inode, .. } = Node::of(kernel, file).shown_stat(kernel);
         let (kind, pid) = match lock.owner {
             Owner::Flock(file) => ("FLOCK", openers.get(&file).copied()),
@@ -209,8 +210,7 @@ pub(super) fn list_locks(kernel: &Kernel) -> String {
         let (Range { start, end }, major, minor) = (lock.bytes.clone(), device >> 8, device & 0xff);
         let last = if end == END_OF_ANY_FILE { "EOF".to_owned() } else { (end - 1).to_string() };
         format!("{row}: {kind:6} ADVISORY  {access} {pid} {major:02x}:{minor:02x}:{inode} {start} {last}\n")
-    };
-    (1..).zip(locks).map(describe).collect()
+    });
 }
 
 /// The caller has closed a descriptor of the file. One of only its path does not count.

@@ -60,7 +60,7 @@ pub(crate) use self::open::{
     PathFile, is_running, open, open_executable, open_memory_file, open_node, open_null, wait_for_base_file,
 };
 pub(crate) use self::permission::{Access, Identity};
-pub(crate) use self::proc::ProcFile;
+pub(crate) use self::proc::{Listing, ProcFile};
 pub(crate) use self::regular::{RegularFile, sync_if_asked};
 pub use self::space::DiskUse;
 pub use self::start::is_standard_directory;
@@ -81,8 +81,7 @@ state::saved! {
         contexts: Table<ContextId, context::Context, 36>,
         /// The inodes of open FIFOs and terminals, whose bodies know nothing of the file system.
         special_files: Table<FileId, InodeId, 37>,
-        /// What each open file of `/proc` held when it was last read from its start.
-        snapshots: Weighed<FileId, Vec<u8>, 38>,
+        texts: proc::Texts,
         claims: Table<crate::Tid, claims::Claim, 61>,
         generations: handles::Generations,
         locks: locks::Locks,
@@ -118,6 +117,6 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
     }
     dnotify::forget(cx, node, file.id);
     cx.kernel.fs.special_files.remove(&file.id);
-    cx.kernel.fs.snapshots.remove(&file.id);
+    cx.kernel.fs.texts.forget(file.id);
     node.release(cx);
 }

@@ -1,14 +1,16 @@
 //! The tables of `/proc/net`.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use rustc_hash::FxHashMap;
+use state::Rows as _;
 use tcp::{Family, Protocol};
 
 use super::transport::Transport;
 use super::{Socket, interfaces};
 use crate::Kernel;
 use crate::file::Body;
+use crate::fs::Listing;
 
 /// An address is shown as words in the machine's byte order.
 fn endpoint(address: SocketAddr) -> String {
@@ -38,9 +40,19 @@ pub(crate) fn inet_sockets(
     protocol: Protocol,
     family: Family,
 ) -> impl Iterator<Item = Listed> {
-    let inodes: BTreeMap<_, _> = (kernel.files.open.values())
-        .filter_map(|file| {
-            if let Body::Socket(Socket::Inet(inet)) = file.body { Some((inet.id, file.id.0)) } else { None }
+    inet_sockets_from(kernel, tcp::SocketId(0), protocol, family)
+}
+
+fn inet_sockets_from(
+    kernel: &Kernel,
+    first: tcp::SocketId,
+    protocol: Protocol,
+    family: Family,
+) -> impl Iterator<Item = Listed> {
+    let inodes: FxHashMap<_, _> = (kernel.files.open.values())
+        .filter_map(|file| match file.body {
+            Body::Socket(Socket::Inet(inet)) if inet.id >= first => Some((inet.id, file.id.0)),
+            _ => None,
         })
         .collect();
     let nowhere: IpAddr =
@@ -48,7 +60,7 @@ pub(crate) fn inet_sockets(
     let listed = kernel
         .net
         .stack
-        .sockets()
+        .sockets_from(first)
         .filter(move |(_, it)| (it.protocol, it.family) == (protocol, family) && it.local.port() != 0);
     listed.map(move |(id, info)| Listed {
         id,
@@ -58,15 +70,16 @@ pub(crate) fn inet_sockets(
     })
 }
 
-pub(crate) fn sockets(kernel: &Kernel, protocol: Protocol, family: Family) -> String {
-    let rows = inet_sockets(kernel, protocol, family).enumerate().map(|(row, Listed { info, ends, inode, .. })| {
+pub(crate) fn sockets(kernel: &Kernel, out: &mut Listing, protocol: Protocol, family: Family) {
+    out.heading(HEADING_OF_SOCKETS);
+    let sockets = inet_sockets_from(kernel, out.first(), protocol, family).map(|it| (it.id, it));
+    out.rows(sockets, |row, Listed { info, ends, inode, .. }| {
         let ([local, peer], state) = (ends.map(endpoint), info.state as u8);
         let queues = format!("{:08X}:{:08X}", info.unacknowledged, info.unread);
         format!(
             "{row:4}: {local} {peer} {state:02X} {queues} 00:00000000 00000000     0        0 {inode} 1 0\n"
         )
     });
-    [format!("{HEADING_OF_SOCKETS}\n")].into_iter().chain(rows).collect()
 }
 
 /// Programs read this for the names. No traffic is counted, since that would change a record with each packet.
@@ -86,9 +99,13 @@ pub(crate) fn routes(kernel: &Kernel) -> String {
     [heading.to_owned()].into_iter().chain(rows).collect()
 }
 
-pub(crate) fn unix_sockets(kernel: &Kernel) -> String {
-    let rows = kernel.files.open.values().filter_map(|file| {
-        let Body::Socket(Socket::Unix(socket)) = file.body else { return None };
+pub(crate) fn unix_sockets(kernel: &Kernel, out: &mut Listing) {
+    out.heading("Num       RefCount Protocol Flags    Type St Inode Path");
+    let sockets = kernel.files.open.in_order_from(out.first()).filter_map(|(id, file)| match file.body {
+        Body::Socket(Socket::Unix(socket)) => Some((id, (id, socket))),
+        _ => None,
+    });
+    out.rows(sockets, |_, (file, socket)| {
         let flags = if socket.is_listening(kernel) { 0x10000 } else { 0 };
         let state = if socket.peer_name(kernel).is_ok() { 3 } else { 1 };
         let path = match &socket.local_name(kernel)[2..] {
@@ -97,12 +114,8 @@ pub(crate) fn unix_sockets(kernel: &Kernel) -> String {
             [path @ .., _] => format!(" {}", String::from_utf8_lossy(path)),
         };
         let kind = socket.kind() as u32;
-        Some(format!(
-            "{:016}: 00000002 00000000 {flags:08X} {kind:04X} {state:02X} {:5}{path}\n",
-            0, file.id.0
-        ))
+        format!("{:016}: 00000002 00000000 {flags:08X} {kind:04X} {state:02X} {:5}{path}\n", 0, file.0)
     });
-    ["Num       RefCount Protocol Flags    Type St Inode Path\n".to_owned()].into_iter().chain(rows).collect()
 }
 
 /// As in [`devices`], no traffic is counted.

@@ -88,7 +88,14 @@ state::saved! {
 impl SystemV {
     /// `ipcs` goes through a family by position.
     pub fn listed(&self, family: Family) -> impl Iterator<Item = IpcId> + '_ {
-        self.resources.iter().filter(move |(_, resource)| resource.family == family).map(|(id, _)| *id)
+        self.listed_from(family, IpcId(0))
+    }
+
+    pub fn listed_from(&self, family: Family, first: IpcId) -> impl Iterator<Item = IpcId> + '_ {
+        self.resources
+            .range(first..)
+            .filter(move |(_, resource)| resource.family == family)
+            .map(|(id, _)| *id)
     }
 
     pub fn at_position(&self, family: Family, position: IpcId) -> Result<IpcId, Errno> {

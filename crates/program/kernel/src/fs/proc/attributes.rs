@@ -19,7 +19,9 @@ fn mode_of(entry: &Entry) -> u32 {
         Item::Directory if entry.path.starts_with("/sys/") => S_IFDIR | 0o755,
         Item::Directory => S_IFDIR | 0o555,
         Item::Link(_) | Item::ComputedLink(_) => S_IFLNK | 0o777,
-        Item::Text(_) | Item::Computed(_) | Item::OfCpu(_) | Item::OfInterface(_) => S_IFREG | 0o444,
+        Item::Text(_) | Item::Computed(_) | Item::Listed(_) | Item::OfCpu(_) | Item::OfInterface(_) => {
+            S_IFREG | 0o444
+        }
         Item::Setting | Item::Name(_) | Item::Choice(_) => S_IFREG | 0o644,
     }
 }

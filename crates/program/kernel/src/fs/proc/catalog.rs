@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use model::sysctl::{self, expand};
 use rustc_hash::FxHashMap;
 
-use super::{control_group, memory, network, processors, system};
+use super::{Listing, control_group, memory, network, processors, system};
 use crate::call::Call;
 use crate::compat::v3_paths::PATHS;
 use crate::net::interfaces::Interface;
@@ -17,6 +17,8 @@ pub(super) enum Item {
     /// A file that is empty, or has this and a line's end.
     Text(&'static str),
     Computed(fn(&mut Call) -> String),
+    /// A table that can be long.
+    Listed(fn(&Call, &mut Listing)),
     /// A line about the CPU that its path names, which is one of so many.
     OfCpu(fn(u32, u32) -> String),
     /// A line about the interface that its directory is named for.

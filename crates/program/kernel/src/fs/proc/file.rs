@@ -4,8 +4,8 @@ use abi::{Errno, GuestAddr, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
 use super::catalog::{Entry, Item};
-use super::task::{FILES, Task, descriptor_info};
-use super::{Part, Place, ProcNode};
+use super::task::{FILES, Generator, Task, descriptor_info};
+use super::{Listing, Part, Place, ProcNode, texts};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
@@ -13,8 +13,6 @@ use crate::fs::directory::seek_without_end;
 use crate::memory::{Guest, SpaceId};
 use crate::net::interfaces;
 
-/// Snapshots live in the host's memory. A file that loses its own is generated again.
-const MAX_SNAPSHOTS: usize = 16;
 const LONGEST_THREAD_NAME: usize = 15;
 const LONGEST_NAME: usize = 64;
 
@@ -22,18 +20,23 @@ const LONGEST_NAME: usize = 64;
 pub(crate) struct ProcFile(pub(in crate::fs) ProcNode);
 
 impl ProcFile {
-    fn generate(self, cx: &mut Call) -> Result<Vec<u8>, Errno> {
+    fn generate(self, cx: &mut Call, listing: &mut Listing) -> Result<(), Errno> {
         match self.0.place() {
-            Place::Catalog(entry, cpu) => describe(cx, entry, cpu),
+            Place::Catalog(Entry { item: Item::Listed(list), .. }, _) => list(cx, listing),
+            Place::Catalog(entry, cpu) => listing.text = describe(cx, entry, cpu)?,
             Place::Task(task, Part::File(file)) => {
                 require(task.exists(cx.kernel), Errno::ESRCH)?;
-                Ok(FILES[file].2(cx, task))
+                match FILES[file].2 {
+                    Generator::Whole(make) => listing.text = make(cx, task),
+                    Generator::Listed(list) => list(cx, task, listing),
+                }
             }
             Place::Task(task, Part::DescriptorInfo(fd)) => {
-                descriptor_info(cx.kernel, task, fd).ok_or(Errno::ENOENT)
+                listing.text = descriptor_info(cx.kernel, task, fd).ok_or(Errno::ENOENT)?
             }
-            _ => Err(Errno::EINVAL),
+            _ => return Err(Errno::EINVAL),
         }
+        Ok(())
     }
 }
 
@@ -55,7 +58,9 @@ fn describe(cx: &mut Call, entry: &Entry, cpu: u32) -> Result<Vec<u8>, Errno> {
                 |word: &&str| if chosen == Some(word) { format!("[{word}]") } else { word.to_string() };
             Vec::from_iter(words.iter().map(shown)).join(" ")
         }
-        Item::Directory | Item::Link(_) | Item::ComputedLink(_) => return Err(Errno::EINVAL),
+        Item::Listed(_) | Item::Directory | Item::Link(_) | Item::ComputedLink(_) => {
+            return Err(Errno::EINVAL);
+        }
     };
     Ok((line + "\n").into_bytes())
 }
@@ -133,17 +138,7 @@ impl FileOps for ProcFile {
             });
         }
         let start = how.offset.unwrap_or(file.position);
-        if start == 0 || !cx.kernel.fs.snapshots.contains_key(&file.id) {
-            let text = self.generate(cx)?;
-            let snapshots = &mut cx.kernel.fs.snapshots;
-            if let Some(&oldest) = snapshots.keys().rev().nth(MAX_SNAPSHOTS) {
-                snapshots.remove(&oldest);
-            }
-            snapshots.insert(file.id, text);
-        }
-        let rest = cx.kernel.fs.snapshots[file.id].get(start as usize..).unwrap_or_default();
-        let piece = rest[..rest.len().min(buffer.remaining())].to_vec();
-        let count = buffer.put(&mut cx.guest(), &piece)? as u64;
+        let count = texts::read(cx, file.id, start, buffer, |cx, listing| self.generate(cx, listing))?;
         if how.offset.is_none() {
             cx.kernel.files.open[file.id].position += count;
         }

@@ -4,19 +4,23 @@ mod attributes;
 mod catalog;
 mod control_group;
 mod file;
+mod listing;
 mod memory;
 mod network;
 mod processors;
 mod system;
 mod system_v;
 mod task;
+mod texts;
 
 use abi::Errno;
 use serde::{Deserialize, Serialize};
 
 use self::catalog::{Entry, Item};
 pub(crate) use self::file::ProcFile;
+pub(crate) use self::listing::Listing;
 use self::task::{FILES, Task};
+pub(super) use self::texts::Texts;
 use super::node::Link;
 use super::{InodeId, Node};
 use crate::call::Call;

@@ -2,7 +2,7 @@
 
 use tcp::{Family, Protocol};
 
-use super::catalog::Item::{Computed, OfInterface, Text};
+use super::catalog::Item::{Computed, Listed, OfInterface, Text};
 use super::catalog::Table;
 use super::memory::figures;
 use crate::call::Call;
@@ -27,11 +27,11 @@ pub(super) const FILES: Table = &[
     ("/proc/net/sockstat", Computed(socket_counts)),
     ("/proc/net/sockstat6", Computed(socket_counts_of_ipv6)),
     ("/proc/net/softnet_stat", Computed(|cx| (0..cx.host.machine().cpus).map(packets_of_cpu).collect())),
-    ("/proc/net/tcp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V4))),
-    ("/proc/net/tcp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V6))),
-    ("/proc/net/udp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V4))),
-    ("/proc/net/udp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V6))),
-    ("/proc/net/unix", Computed(|cx| listing::unix_sockets(cx.kernel))),
+    ("/proc/net/tcp", Listed(|cx, out| listing::sockets(cx.kernel, out, Protocol::Tcp, Family::V4))),
+    ("/proc/net/tcp6", Listed(|cx, out| listing::sockets(cx.kernel, out, Protocol::Tcp, Family::V6))),
+    ("/proc/net/udp", Listed(|cx, out| listing::sockets(cx.kernel, out, Protocol::Udp, Family::V4))),
+    ("/proc/net/udp6", Listed(|cx, out| listing::sockets(cx.kernel, out, Protocol::Udp, Family::V6))),
+    ("/proc/net/unix", Listed(|cx, out| listing::unix_sockets(cx.kernel, out))),
     ("/proc/sys/net/ipv4/tcp_available_congestion_control", Text("reno")),
     ("/sys/class/net/{eth0,lo}/addr_len", Text("6")),
     (

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use state::Moment;
 
-use super::catalog::Item::{Computed, ComputedLink, Directory, Link, Name, Text};
+use super::catalog::Item::{Computed, ComputedLink, Directory, Link, Listed, Name, Text};
 use super::catalog::Table;
 use super::system_v;
 use crate::RELEASE;
@@ -25,12 +25,12 @@ pub(super) const FILES: Table = &[
         Text("nodev\tproc\nnodev\tsysfs\nnodev\ttmpfs\nnodev\tcgroup2\nnodev\tdevpts\n\text4"),
     ),
     ("/proc/loadavg", Computed(loadavg)),
-    ("/proc/locks", Computed(|cx| crate::fs::locks::list_locks(cx.kernel))),
+    ("/proc/locks", Listed(|cx, out| crate::fs::locks::list_locks(cx.kernel, out))),
     ("/proc/partitions", Text("major minor  #blocks  name\n")),
     ("/proc/stat", Computed(stat)),
-    ("/proc/sysvipc/msg", Computed(system_v::queues)),
-    ("/proc/sysvipc/sem", Computed(system_v::semaphores)),
-    ("/proc/sysvipc/shm", Computed(system_v::segments)),
+    ("/proc/sysvipc/msg", Listed(system_v::queues)),
+    ("/proc/sysvipc/sem", Listed(system_v::semaphores)),
+    ("/proc/sysvipc/shm", Listed(system_v::segments)),
     ("/proc/tty/drivers", Text(TERMINAL_DRIVERS)),
     ("/proc/uptime", Computed(uptime_and_idle_time)),
     ("/proc/version", Computed(|_| format!("Linux version {RELEASE} (understudy) #1 SMP\n"))),

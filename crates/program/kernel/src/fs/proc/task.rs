@@ -6,9 +6,10 @@ use abi::{GuestAddr, PAGE_SIZE, Protection, SigSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
+use self::Generator::{Listed, Whole};
 use super::memory::{figures, in_kilobytes};
-use super::processors;
 use super::system::ticks;
+use super::{Listing, processors};
 use crate::Kernel;
 use crate::call::Call;
 use crate::clock::Clock;
@@ -26,57 +27,42 @@ pub(crate) struct Task {
 }
 
 /// Makes a file's contents, for a task that exists.
-type Generator = fn(&mut Call, Task) -> Vec<u8>;
+#[derive(Clone, Copy)]
+pub(super) enum Generator {
+    Whole(fn(&mut Call, Task) -> Vec<u8>),
+    /// They can be long.
+    Listed(fn(&mut Call, Task, &mut Listing)),
+}
 
 /// Name, permissions and contents. Saved state names these by their index, so a new one goes at the end.
 pub(super) const FILES: &[(&str, u32, Generator)] = &[
-    ("auxv", 0o400, |cx, task| {
-        task.space(cx.kernel).map_or(Vec::new(), |space| space.words(space.auxiliary_vector.as_flattened()))
-    }),
-    ("cgroup", 0o444, |_, _| "0::/\n".into()),
-    ("cmdline", 0o444, |cx, task| match task.pid {
-        Pid::INIT => [task.name(cx.kernel), b"\0"].concat(),
-        _ => read_memory(cx, task, |space| space.arguments.clone()),
-    }),
-    ("comm", 0o644, |cx, task| [task.name(cx.kernel), b"\n"].concat()),
-    ("environ", 0o400, |cx, task| read_memory(cx, task, |space| space.environment.clone())),
-    ("limits", 0o444, limits),
-    ("maps", 0o444, |cx, task| maps(cx.kernel, task, |_| String::new())),
-    ("mountinfo", 0o444, |cx, _| mounts::details(cx).into()),
-    ("mounts", 0o444, |cx, _| mounts::table(cx).into()),
-    ("oom_score_adj", 0o644, |cx, task| {
-        format!("{}\n", task.record(cx.kernel).preferences.oom_score_adjustment).into()
-    }),
-    ("smaps", 0o444, |cx, task| maps(cx.kernel, task, area_details)),
-    ("stat", 0o444, stat),
-    ("statm", 0o444, statm),
-    ("status", 0o444, status),
-    ("coredump_filter", 0o644, |cx, task| {
-        format!("{:08x}\n", task.record(cx.kernel).preferences.core_dump_filter.unwrap_or(0x33)).into()
-    }),
-    ("io", 0o400, io),
-    ("oom_score", 0o444, |_, _| "0\n".into()),
-    ("wchan", 0o444, |_, _| "0".into()),
-    ("children", 0o444, |cx, task| {
-        let children = cx.kernel.tasks.children_of(task.pid).filter(|_| task.number() == task.pid.0);
-        String::from_iter(children.map(|child| format!("{} ", child.0))).into()
-    }),
-    ("cpuset", 0o444, |_, _| "/\n".into()),
-    ("gid_map", 0o644, |_, _| SAME_IDS.into()),
-    ("numa_maps", 0o444, |cx, task| {
-        let areas = task
-            .speaker(cx.kernel)
-            .into_iter()
-            .flat_map(|it| cx.kernel.memory.areas_from(it.space, GuestAddr(0)));
-        String::from_iter(areas.map(|area| format!("{:08x} default\n", area.start.0))).into()
-    }),
-    ("oom_adj", 0o644, |cx, task| {
-        format!("{}\n", (task.record(cx.kernel).preferences.oom_score_adjustment * 17 / 1000).min(15)).into()
-    }),
-    ("schedstat", 0o444, |cx, task| format!("{} 0 0\n", task.run_time(cx).as_nanos()).into()),
-    ("setgroups", 0o644, |_, _| "allow\n".into()),
-    ("smaps_rollup", 0o444, all_areas),
-    ("uid_map", 0o644, |_, _| SAME_IDS.into()),
+    ("auxv", 0o400, Whole(auxiliary_vector)),
+    ("cgroup", 0o444, Whole(|_, _| "0::/\n".into())),
+    ("cmdline", 0o444, Listed(command_line)),
+    ("comm", 0o644, Whole(|cx, task| [task.name(cx.kernel), b"\n"].concat())),
+    ("environ", 0o400, Listed(|cx, task, out| read_memory(cx, task, out, |it| it.environment.clone()))),
+    ("limits", 0o444, Whole(limits)),
+    ("maps", 0o444, Listed(|cx, task, out| maps(cx.kernel, task, out, |_| String::new()))),
+    ("mountinfo", 0o444, Whole(|cx, _| mounts::details(cx).into())),
+    ("mounts", 0o444, Whole(|cx, _| mounts::table(cx).into())),
+    ("oom_score_adj", 0o644, Whole(|cx, task| format!("{}\n", task.oom_adjustment(cx.kernel)).into())),
+    ("smaps", 0o444, Listed(|cx, task, out| maps(cx.kernel, task, out, area_details))),
+    ("stat", 0o444, Whole(stat)),
+    ("statm", 0o444, Whole(statm)),
+    ("status", 0o444, Whole(status)),
+    ("coredump_filter", 0o644, Whole(core_dump_filter)),
+    ("io", 0o400, Whole(io)),
+    ("oom_score", 0o444, Whole(|_, _| "0\n".into())),
+    ("wchan", 0o444, Whole(|_, _| "0".into())),
+    ("children", 0o444, Whole(children)),
+    ("cpuset", 0o444, Whole(|_, _| "/\n".into())),
+    ("gid_map", 0o644, Whole(|_, _| SAME_IDS.into())),
+    ("numa_maps", 0o444, Listed(numa_maps)),
+    ("oom_adj", 0o644, Whole(old_oom_adjustment)),
+    ("schedstat", 0o444, Whole(|cx, task| format!("{} 0 0\n", task.run_time(cx).as_nanos()).into())),
+    ("setgroups", 0o644, Whole(|_, _| "allow\n".into())),
+    ("smaps_rollup", 0o444, Whole(all_areas)),
+    ("uid_map", 0o644, Whole(|_, _| SAME_IDS.into())),
 ];
 
 const SAME_IDS: &str = "         0          0 4294967295\n";
@@ -155,6 +141,10 @@ impl Task {
         kernel.tasks.visible_thread(self.speaking_thread(kernel).unwrap_or(Tid(self.number())))
     }
 
+    fn oom_adjustment(self, kernel: &Kernel) -> i16 {
+        self.record(kernel).preferences.oom_score_adjustment
+    }
+
     fn run_time(self, cx: &mut Call) -> std::time::Duration {
         cx.read_clock(self.thread.map_or(Clock::Process(self.pid), Clock::Thread))
     }
@@ -180,12 +170,40 @@ impl Task {
     }
 }
 
-fn read_memory(cx: &mut Call, task: Task, part: fn(&Space) -> Range<GuestAddr>) -> Vec<u8> {
-    let Some(&Thread { space, .. }) = task.speaker(cx.kernel) else { return Vec::new() };
+fn auxiliary_vector(cx: &mut Call, task: Task) -> Vec<u8> {
+    task.space(cx.kernel).map_or(Vec::new(), |space| space.words(space.auxiliary_vector.as_flattened()))
+}
+
+fn command_line(cx: &mut Call, task: Task, out: &mut Listing) {
+    match task.pid {
+        Pid::INIT => out.text = [task.name(cx.kernel), b"\0"].concat(),
+        _ => read_memory(cx, task, out, |space| space.arguments.clone()),
+    }
+}
+
+/// As far as it can be read.
+fn read_memory(cx: &mut Call, task: Task, out: &mut Listing, part: fn(&Space) -> Range<GuestAddr>) {
+    let Some(&Thread { space, .. }) = task.speaker(cx.kernel) else { return };
     let Range { start, end } = part(&cx.kernel.memory.spaces[space]);
-    let mut bytes = vec![0; (end - start) as usize];
-    let outcome = cx.kernel.read_memory(cx.host, space, start, &mut bytes);
-    outcome.map_or(Vec::new(), |()| bytes)
+    let pieces = (out.first::<u64>()..end - start).step_by(PAGE_SIZE as usize).map_while(|done| {
+        let mut bytes = vec![0; (end - start - done).min(PAGE_SIZE) as usize];
+        cx.kernel.read_memory(cx.host, space, start + done, &mut bytes).ok()?;
+        Some((done, bytes))
+    });
+    out.rows(pieces, |_, bytes| bytes);
+}
+
+fn core_dump_filter(cx: &mut Call, task: Task) -> Vec<u8> {
+    format!("{:08x}\n", task.record(cx.kernel).preferences.core_dump_filter.unwrap_or(0x33)).into()
+}
+
+fn old_oom_adjustment(cx: &mut Call, task: Task) -> Vec<u8> {
+    format!("{}\n", (task.oom_adjustment(cx.kernel) * 17 / 1000).min(15)).into()
+}
+
+fn children(cx: &mut Call, task: Task) -> Vec<u8> {
+    let children = cx.kernel.tasks.children_of(task.pid).filter(|_| task.number() == task.pid.0);
+    String::from_iter(children.map(|child| format!("{} ", child.0))).into()
 }
 
 /// Nothing reaches a disk by the process's own doing.
@@ -226,11 +244,24 @@ fn limits(cx: &mut Call, task: Task) -> Vec<u8> {
     text.into_bytes()
 }
 
-fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
-    let Some(&Thread { space: id, .. }) = task.speaker(kernel) else { return Vec::new() };
-    let space = &kernel.memory.spaces[id];
-    let mut text = Vec::new();
-    for area in kernel.memory.areas_from(id, GuestAddr(0)) {
+/// A row for each area.
+fn list_areas<Text: AsRef<[u8]>>(
+    kernel: &Kernel,
+    task: Task,
+    out: &mut Listing,
+    describe: impl Fn(&Space, &Area) -> Text,
+) {
+    let Some(&Thread { space, .. }) = task.speaker(kernel) else { return };
+    let areas = kernel.memory.areas_from(space, GuestAddr(out.first())).map(|area| (area.start.0, area));
+    out.rows(areas, |_, area| describe(&kernel.memory.spaces[space], area));
+}
+
+fn numa_maps(cx: &mut Call, task: Task, out: &mut Listing) {
+    list_areas(cx.kernel, task, out, |_, area| format!("{:08x} default\n", area.start.0));
+}
+
+fn maps(kernel: &Kernel, task: Task, out: &mut Listing, details: fn(&Area) -> String) {
+    list_areas(kernel, task, out, |space, area| {
         let overlaps = |part: &Range<GuestAddr>| area.start < part.end && part.start < area.end;
         let (offset, device, inode, name) = match area.view {
             Some(view) => {
@@ -254,9 +285,8 @@ fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
             area.start.0, area.end.0
         );
         let width = if name.is_empty() { 0 } else { 72 };
-        text.extend([format!("{head:<width$} ").as_bytes(), &name, b"\n", details(area).as_bytes()].concat());
-    }
-    text
+        [format!("{head:<width$} ").as_bytes(), &name, b"\n", details(area).as_bytes()].concat()
+    });
 }
 
 /// Only the size is known for each area.
