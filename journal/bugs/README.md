@@ -473,6 +473,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A seccomp filter saw readings of clocks, and UDP's control messages differed in corners](filtered-clocks-and-udp-corners.md)
 - [A child that was forked as its parent was killed lived on](fork-escapes-a-kill.md)
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](frames-after-a-move.md)
+- [Every replica of a Node.js server grew without end](freed-granules.md)
 - [A futex's waiter slept on after its owner had ended, or its file was first written](futex-waiter-is-forgotten.md)
 - [Other threads saw a private mapping of a file half made](half-made-mappings.md)
 - [A handover was ordered again every second](handover-loop.md)
@@ -487,6 +488,8 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A System V message for a sleeping receiver could be lost or stolen](last-message-lost.md)
 - [A forking server's open connections waited for a lock that was behind a crowd](lock-behind-a-crowd.md)
 - [A long call stalled the other processes](long-call-stalls-others.md)
+- [One large `munmap` failed the sandbox](long-munmap.md)
+- [Reading a long file of `/proc` panicked every primary, or had the server killed](long-proc-files.md)
 - [A lost kick stopped the whole service](lost-kick.md)
 - [A failover cleared a bit of MXCSR, and a tick the ID flag](lost-register-bits.md)
 - [A truncation undid a store to a private mapping](lost-store-to-a-mapping.md)
@@ -499,6 +502,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Half of a pointer to the kernel lay in a program's signal frames](pointer-beside-the-keys.md)
 - [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](protection-across-mappings.md)
 - [`rdtsc` could raise `SIGSEGV`](rdtsc-faults.md)
+- [After a failover, a full inotify queue made each write 700 times slower](recounted-inotify-queue.md)
 - [A host that refused only `pkey_mprotect` ran no program](refused-protection-key.md)
 - [A 32-bit program that saved gs and loaded it again got the wrong segment](reloaded-selector.md)
 - [`MADV_REMOVE` freed none of a service's disk](removed-pages-stay-charged.md)
@@ -516,6 +520,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Each small read of a unix stream took as long as its queue](slow-small-reads.md)
 - [Small differences from Linux in signals, stamps and inotify](small-differences-in-signals-and-events.md)
 - [Timers, unix datagrams and a few other calls answered otherwise than Linux's](small-differences.md)
+- [Sparse pages cost replicas ten times what `--memory` counted](sparse-tables.md)
 - [After one crash, Squid found itself in its old pid file for good](stale-pid-file.md)
 - [A patched call could bring back old vector registers](stale-vector-registers.md)
 - [`cpuid` gave the host's rate for `rdtsc`](stated-rate.md)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use image::Image;
 use sandbox::{Cut, Sandbox};
+use wire::ProgramSpec;
 
 use crate::embedded::{self, run_for};
 use crate::hangs::HangGuard;
@@ -14,15 +15,20 @@ pub const ADDRESS: u64 = 0x2_0000_0000;
 
 pub struct Counter {
     pub sandbox: Sandbox,
-    backup: Image,
+    pub backup: Image,
     _blobs: tempfile::TempDir,
 }
 
 impl Counter {
     pub fn start(source: &str, command: &[&str]) -> Self {
+        Self::start_with(source, command, |_| {})
+    }
+
+    pub fn start_with(source: &str, command: &[&str], change: impl FnOnce(&mut ProgramSpec)) -> Self {
         let (blobs, program) = (tempfile::tempdir().unwrap(), compile(&folder(source)));
-        let sandbox = embedded::start(embedded::setup(command, &[(&program, "/counter")], blobs.path()));
-        Self { sandbox, backup: Image::new().unwrap(), _blobs: blobs }
+        let mut setup = embedded::setup(command, &[(&program, "/counter")], blobs.path());
+        change(&mut setup.program);
+        Self { sandbox: embedded::start(setup), backup: Image::new().unwrap(), _blobs: blobs }
     }
 
     pub fn commit(&mut self) -> Cut {

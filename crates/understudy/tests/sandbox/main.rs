@@ -18,6 +18,7 @@ mod increments;
 mod machine;
 mod makers;
 mod moved_pages;
+mod multiplying;
 mod open_bugs;
 mod patches;
 mod pinning;
@@ -73,6 +74,7 @@ fn main() {
         machine::all(),
         makers::all(),
         moved_pages::all(),
+        multiplying::all(),
         open_bugs::all(),
         patches::all(),
         pinning::all(),
