@@ -356,6 +356,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A gateway that kept crashing stalled clients for up to 112 s](crashing-gateway.md)
 - [A new primary repeated only some of a crowd's resets](crowd-of-resets.md)
 - [Datagrams just over a path's MTU never arrived](datagram-over-a-path-mtu.md)
+- [One gateway's queue reset the other gateway's clients](delayed-input-times-peers-out.md)
 - [Nearly every drain dropped datagrams](drain-drops-datagrams.md)
 - [A link's bounce took routes away for good](dropped-routes.md)
 - [A whole upload looked broken after a long outage](error-after-the-end.md)
@@ -369,6 +370,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Late segments made a client forget a gap, and what only its own timer can mend](hidden-gap.md)
 - [An idle gateway lost requests on a path that another had already left](idle-gateway-keeps-a-failed-path.md)
 - [An imported copy sent its own datagrams to the original](import-writes-to-the-original.md)
+- [A FIN, fragments, datagrams and other services' packets went round the horizon](input-round-the-horizon.md)
 - [Junk from many ports crowded out a client's lost segment](junk-crowds-replay.md)
 - [Keep-alive ignored `TCP_USER_TIMEOUT`](keep-alive-ignores-user-timeout.md)
 - [Clients that connected as SYN cookies ended were never answered](last-cookies.md)
@@ -378,6 +380,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [One keep-alive through a withdrawn gateway reset a sound client](lone-keep-alive.md)
 - [After a drain, an uploader waited 15 s beside a good gateway](lone-window-update.md)
 - [A gateway that came back was kept out of the route while the other was down](long-hold-down.md)
+- [A hold of over 150 s lost requests that were sent with a reset](long-hold-loses-last-requests.md)
 - [A primary was kept though its way to the gateways lost large packets, or a quarter of all](lossy-way-to-the-primary.md)
 - [A fault of a node lost last requests that nothing conflicted with](lost-last-requests.md)
 - [After a long outage, one lost datagram cost 18 s](lost-replay.md)
@@ -392,6 +395,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After an outage, the service took a round trip to last as long](outage-as-round-trip.md)
 - [An outage of the gateways used up TCP's timeouts](outage-counts-against-peers.md)
 - [A service could open only 28,232 connections a minute to one server](outbound-ports.md)
+- [While Redis was paused for its links, an aborted write undid a confirmed one](paused-program-reads-out-of-order.md)
 - [A server with `poll` reorders a frozen gateway's backlog](poll-behind-a-frozen-gateway.md)
 - [Behind shared gateways, a second machine could end the first's connection](port-clash.md)
 - [A client was locked out of its port, or refused as if two machines had its address](port-locked-out.md)
@@ -406,6 +410,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After a failover, the program took the replay in the order of its descriptors](replay-in-descriptor-order.md)
 - [A failover lost what a peer had sent just before its reset](request-before-a-reset.md)
 - [A reset outlasted the answer before it](reset-after-spent-tries.md)
+- [After a hold, a `connect` from a used port waited for its client's own timer](reset-forgets-a-newer-syn.md)
 - [A reset looked like a clean end](reset-reads-as-end.md)
 - [AF_XDP went round a new firewall](rings-pass-a-new-firewall.md)
 - [Clients that stopped reading could have a primary killed](room-of-half-read-queues.md)

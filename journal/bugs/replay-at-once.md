@@ -10,19 +10,19 @@ Area: TCP and gateways
 - **Tests.** `old_bytes::a_replay_keeps_its_order_in_a_server_*`, and those of `steps`.
 - **Cost.** None if no client has hung up on a request. Otherwise the program's own time for each step, and up to 0.5 s if it never sleeps.
 
-## Still open
+## What is left
 
 Nothing shows from outside that a program is through with a request, except that it sleeps. So the order can still be lost:
 
 - if the program is still at work after 0.5 s for all steps, or after a step's share of that if it only computes. Without that bound, a program that never sleeps would never be served.
-  The marked test is `a_program_that_takes_long_*`, in `replica-process`;
+  That time was once by the clock, and is now [the program's own](paused-program-reads-out-of-order.md);
 - if a thread sleeps in the middle of the old request, as for another server's answer;
-- if the replay doesn't show that the request was abandoned: its client has vanished without a reset, or the request is already unread in the epoch. Such a request gets no step of its own.
+- if its client has vanished without a reset. Such a request gets no step of its own.
 
 A step for every request would cover the third, and slow every failover of a busy service. It was not tried.
-- **As on Linux.** What is left happens there too (`old_bytes::as_on_linux`). The steps are now part of [the one queue](../decisions/horizon.md).
+What is left happens on Linux too (`old_bytes::as_on_linux`). The steps are now part of [the one queue](../decisions/horizon.md).
 
-## On starved cores
+## On starved cores, while steps went by the clock
 
 An independent check of the order of input, by a model, saw 42 aborted writes follow newer ones in a threaded Python server, with three clusters on four cores. It was traced with a gateway frozen for 2.8 s around a crash, three clusters on two cores, and a load average of about 200.
 

@@ -15,7 +15,10 @@ Area: TCP and gateways
 - **Cause.** A reset goes just ahead of a later SYN, which may want its port. A paused backup passed on an old copy of the connection's own SYN, and that drew the reset ahead of the request.
 - **Fix.** A SYN that is older than the reset draws nothing. Test: `a_reset_goes_ahead_of_the_next_connections_syn_*`.
 
-## Open
+## A gateway that woke as the wait for it ended
 
-Seed 40222, one of the next 10,000, loses a request whose own gateway is 80 ms away, and freezes for 1.6 s just that long after it came, during a failover.
-It looks like the limit of a frozen gateway that [the fault model](../../docs/reference/fault-model.md#what-cant-be-told-from-health) states, but was not traced to the end. The simulator's check is unchanged, and stops at it.
+- **Showed.** Seed 40222, one of the next 10,000. It stopped `make simulate` in 0.4.
+- **Cause.** The gateway had frozen with a message that it had already made, and had missed one replay, so the next primary waited only 50 ms for it. It woke 30 ms into those. Its request came at once, but its answer was 160 ms away, and with no round trip a packet may be of any age.
+  A gateway with such dates gets a round trip of its own, but not while it is still awaited.
+- **Fix.** An awaited gateway that brings a request with no round trip gets a whole wait from then on, once. Test: `a_gateway_that_wakes_just_before_*`, in `ingress`.
+- **Cost.** Up to 0.3 s in a failover, if that gateway then fails again, or is behind a long queue.

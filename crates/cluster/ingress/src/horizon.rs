@@ -67,8 +67,6 @@ pub(crate) struct Horizon {
     inherited: Vec<Saved>,
     is_saved: bool,
     has_v3_records: bool,
-    /// By session: the latest that the roughly dated requests of a replay can have come. That counts once it is through.
-    unsettled: BTreeMap<u64, Nanos>,
 }
 
 /// What input has gone in ahead of a segment.
@@ -92,7 +90,6 @@ impl Horizon {
             inherited: saved.and_then(|it| postcard::from_bytes(it.1).ok()).unwrap_or_default(),
             is_saved: false,
             has_v3_records,
-            unsettled: BTreeMap::new(),
         }
     }
 
@@ -174,6 +171,11 @@ impl Horizon {
         Some(self.sessions.get(&postmark.session)?.gateway)
     }
 
+    /// Until it has, its packets may be of any age.
+    pub fn has_round_trip(&self, postmark: Postmark) -> bool {
+        self.sessions.get(&postmark.session).is_some_and(|it| it.clock.has_round_trip())
+    }
+
     /// Says once of a session that its dates are too wide, and that a round trip which begins now would narrow them.
     pub fn take_need_of_round_trip(&mut self, Postmark { session: id, .. }: Postmark) -> bool {
         let is_wide = self.sessions.get(&id).is_some_and(|it| self.unexplained(id, &it.clock) > HARMLESS);
@@ -225,12 +227,12 @@ impl Horizon {
         lag + if self.sessions.len() > 1 { nanos(Journey::PROMPT_WITHIN) } else { 0 }
     }
 
-    /// `journey` is as of when the segment `arrived` here.
+    /// `journey` is as of when the packet `arrived` here. Anything may have overtaken one that has no date.
     pub fn judge(&self, arrived: Nanos, journey: &Journey, is_replayed: bool) -> Ahead {
         let (Some((at, session)), Some(Postmark { session: id, .. })) =
             (self.session_of(journey), journey.postmark)
         else {
-            return Ahead::OnlyOlder;
+            return Ahead::MuchNewer;
         };
         // A gateway that tells no places still passes first copies on in their order.
         let is_in_turn =
@@ -260,32 +262,14 @@ impl Horizon {
     }
 
     /// A request has gone in.
-    pub fn note_request(&mut self, now: Nanos, journey: &Journey, is_replayed: bool) {
+    pub fn note_request(&mut self, now: Nanos, journey: &Journey) {
         let session = journey.postmark.and_then(|it| Some((it, self.sessions.get_mut(&it.session)?)));
         let Some((postmark, session)) = session else { return self.note_command(now) };
         let (at, latest) = (reading(postmark.at), dates(reading(postmark.at), journey).1);
         session.last_place = session.last_place.max(place(at, journey));
-        self.note_date(now, postmark.session, latest);
-        if journey.is_roughly_dated && is_replayed {
-            self.unsettled.entry(postmark.session).and_modify(|it| *it = at.max(*it)).or_insert(at);
-        } else if journey.is_roughly_dated {
-            self.note_date(now, postmark.session, at);
-        }
-    }
-
-    /// All of a replay has gone in.
-    pub fn settle(&mut self, now: Nanos) {
-        while let Some((session, latest)) = self.unsettled.pop_first() {
-            self.note_date(now, session, latest);
-        }
-    }
-
-    /// `latest` is by that session's clock.
-    fn note_date(&mut self, now: Nanos, id: u64, latest: Nanos) {
-        let Some(session) = self.sessions.get_mut(&id) else { return self.note_command(now) };
         session.newest = session.newest.max(latest);
         let by_ours = session.clock.latest(latest).min(now);
-        self.advance(by_ours, Some(id));
+        self.advance(by_ours, Some(postmark.session));
     }
 
     /// An operator's command has gone in.

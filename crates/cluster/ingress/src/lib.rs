@@ -1,11 +1,11 @@
 //! The one queue of a primary's input: clients' packets and operators' commands. It does no I/O and reads no clock.
 //!
-//! A client may give a request up and have a newer one confirmed, which the old one must not undo. So a segment is
+//! A client may give a request up and have a newer one confirmed, which the old one must not undo. So a packet is
 //! marked as [stale](Journey::is_stale) if newer input has gone in ahead of it ([`horizon`]), or if it is 3 s old, not
-//! counting [`holds`]. TCP then asks its client about it.
+//! counting [`holds`]. TCP then asks its client about a segment, and drops a datagram. It takes nothing that isn't [`Judged`].
 //!
 //! Input usually passes straight through. It waits for three things, each for a bounded time: the gateways' [`replay`],
-//! the program's work on one of a replay's [`steps`], and the answers to TCP's [`probes`].
+//! the program's work on one of its [`steps`], and the answers to TCP's [`probes`].
 
 #![forbid(unsafe_code)]
 
@@ -14,31 +14,34 @@ mod clock;
 mod compat;
 mod holds;
 mod horizon;
+mod judged;
 mod order;
 mod probes;
 mod replay;
 mod steps;
 mod time;
+mod unfinished;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use sabotage::Bug;
-use state::{Journey, Moment, Postmark, RecordSink, RecordSource};
+use state::{Fragments, Journey, Moment, Postmark, RecordSink, RecordSource};
 use wire::GatewayId;
-use wire::packet::Headers;
+use wire::packet::{Headers, is_datagram, is_piece_of_segment, join_segment};
 use wire::traffic::{LONGEST_LEASE, OutboundBody};
 
 use self::carriers::Carriers;
-use self::compat::v3;
 pub use self::holds::{Holds, STANDSTILL};
 use self::horizon::{Ahead, Horizon};
+pub use self::judged::Judged;
 use self::probes::{Delay, Probes};
 use self::replay::{BRIEF, LONGEST_WAIT, ReplayWait};
-pub use self::steps::Activity;
-use self::steps::{APART, Backlog, Steps};
+use self::steps::{APART, Steps};
+pub use self::steps::{Activity, Progress};
 use self::time::{LONG_AGO, Nanos, moment, nanos, reading, span};
+use self::unfinished::Unfinished;
 
 /// A gateway that lags by more gets no lease, so it lets no probe out.
 const LONGEST_DELAY: Nanos = nanos(LONGEST_LEASE) + nanos(Journey::PROMPT_WITHIN);
@@ -49,12 +52,13 @@ const HARMLESS: Nanos = nanos(Journey::PROMPT_WITHIN) / 2;
 /// Steps and delays end once so much has come behind a replay.
 const MAX_WAITING: usize = 1 << 16;
 const MAX_COMMANDS: usize = 256;
+const NAME_SERVERS_PORT: u16 = 53;
 
 /// `C` is an operator's command.
 #[derive(Debug)]
 pub enum Event<C> {
     /// For the program's TCP.
-    Packet(Bytes, Journey),
+    Packet(Judged),
     Command(C),
     /// A request for a replay, to be sent.
     Ask {
@@ -97,9 +101,22 @@ impl<C> Entry<C> {
         if let Input::Packet(.., journey) = &self.input { Some(journey) } else { None }
     }
 
+    /// Whether a program may act on it.
+    fn is_request(&self) -> bool {
+        match &self.input {
+            Input::Packet(packet, headers, _) => headers.is_some_and(|it| is_request(&it, packet)),
+            Input::Command(_) => true,
+        }
+    }
+
+    /// About when it came to a gateway, at the earliest.
+    fn came(&self) -> Nanos {
+        self.arrived - self.journey().map_or(0, |it| nanos(it.elapsed))
+    }
+
     /// The earliest and the latest that it can have come, which differ much if its gateway has stood still.
     fn dates(&self, horizon: &Horizon) -> (Nanos, Nanos) {
-        let came = self.arrived - self.journey().map_or(0, |it| nanos(it.elapsed));
+        let came = self.came();
         self.journey().and_then(|it| horizon.dates(it)).unwrap_or((came, came))
     }
 }
@@ -124,7 +141,10 @@ pub struct Ingress<C> {
     /// By session: the postmark of the last datagram that has gone in.
     datagrams: BTreeMap<u64, Moment>,
     replay: Option<ReplayWait>,
-    backlog: Backlog,
+    /// Until then a replay's steps keep cuts off.
+    uncut_until: Nanos,
+    fragments: Fragments,
+    unfinished: Unfinished,
     steps: Steps,
     probes: Probes,
     delay: Delay,
@@ -159,7 +179,9 @@ impl<C> Ingress<C> {
             unread_since: None,
             datagrams: BTreeMap::new(),
             replay: None,
-            backlog: Backlog::default(),
+            uncut_until: LONG_AGO,
+            fragments: Fragments::default(),
+            unfinished: Unfinished::load(now, records),
             steps: Steps::default(),
             probes: Probes::new(),
             delay: Delay::default(),
@@ -230,12 +252,26 @@ impl<C> Ingress<C> {
         self.replay.iter_mut().for_each(|it| it.note_fence_passed(now));
     }
 
-    /// The program must have had a turn since the last [`Self::poll`].
-    pub fn note_activity(&mut self, now: Moment, activity: Activity) {
-        self.steps.note_activity(reading(now), activity);
+    /// Precedes each turn's [`Self::poll`]. The program must have had its own turn since the last.
+    pub fn note_progress(&mut self, now: Moment, Progress { activity, unread, ran }: Progress) {
+        let is_reading = self.unfinished.note_progress(reading(now), activity, unread);
+        if self.steps.note_progress(reading(now), activity, is_reading, ran) {
+            self.unfinished.forget_all(unread);
+        }
+    }
+
+    /// While input waits for the program's work on a step: when that began, and when it was last looked at.
+    pub fn awaits_program(&self) -> Option<(Moment, Moment)> {
+        self.steps.current().map(|(began, looked)| (moment(began), moment(looked)))
     }
 
     pub fn push_packet(&mut self, now: Moment, packet: Bytes, journey: Journey) {
+        let headers = Headers::of(&packet);
+        // No program could have read it before its last piece had come, so it has that one's journey.
+        if headers.is_some_and(|it| it.tcp.is_none()) && is_piece_of_segment(&packet) {
+            let whole = join_segment(&mut self.fragments, now, &packet);
+            return whole.into_iter().for_each(|(whole, _)| self.push_packet(now, whole, journey));
+        }
         let now = self.read(now);
         // A primary that was cut off may hear a gateway again before it hears its backups.
         if self.holds.since(std::mem::replace(&mut self.last_input, now)) >= LONGEST_WAIT
@@ -243,13 +279,13 @@ impl<C> Ingress<C> {
         {
             self.ask_for_replay(None);
         }
-        let (headers, mut journey) = (Headers::of(&packet), self.horizon.complete(now, journey));
+        let mut journey = self.horizon.complete(now, journey);
         if headers.is_some_and(|it| it.tcp.is_some())
             && let Some(postmark) = journey.postmark
             && let Some(gateway) = self.horizon.gateway(postmark)
         {
             self.carriers.note_segment(gateway);
-            if headers.is_some_and(|it| is_request(&it)) {
+            if headers.is_some_and(|it| is_request(&it, &packet)) {
                 self.narrow_dates(gateway, postmark);
             }
         }
@@ -262,8 +298,6 @@ impl<C> Ingress<C> {
         };
         if let Some(replay) = self.replay.as_mut().filter(|it| !it.is_open) {
             replay.bytes += packet.len() + size_of::<Entry<C>>();
-        } else if headers.is_some_and(|it| self.backlog.note(now, &it, &journey)) {
-            self.steps.plan(now, index.checked_sub(1).map(|before| &mut self.queue[before].ends_step));
         }
         if let (Some(Headers { tcp: None, .. }), Some(postmark)) = (headers, journey.postmark) {
             self.datagrams.entry(postmark.session).or_default();
@@ -296,30 +330,41 @@ impl<C> Ingress<C> {
                 ended.awaited().for_each(|gateway| self.carriers.note_silence(gateway, true));
             }
         }
-        if self.replay.is_none() && self.queue.front().is_none_or(|it| !it.is_replayed) {
-            self.horizon.settle(now);
-        }
         if self.behind_replay > MAX_WAITING {
-            self.steps.cut_short(now);
+            self.steps.cut_short();
         }
         self.next_due(now).filter(|due| *due <= now)?;
         if self.replay.is_some() && self.may_overtake_replay(self.queue.front()?) {
             self.replay.iter_mut().for_each(ReplayWait::close);
             return None;
         }
+        let first = self.queue.front()?;
+        if self.unfinished.has_abandoned()
+            && first.is_request()
+            && self
+                .unfinished
+                .take_need_of_step(first.came() + first.journey().map_or(0, |it| nanos(it.doubt)))
+        {
+            self.steps.begin_unplanned(now);
+            if self.steps.bar_input() {
+                return None;
+            }
+        }
         let entry = self.queue.pop_front()?;
         Some(self.let_in(now, entry))
     }
 
-    /// When [`Self::note_activity`] and [`Self::poll`] are next to be called.
+    /// When [`Self::note_progress`] and [`Self::poll`] are next to be called.
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
         let (now, replay) = (reading(now), self.replay.as_ref().map(ReplayWait::deadline));
         [replay, self.steps.deadline(now), self.next_due(now)].into_iter().flatten().min().map(moment)
     }
 
-    /// A successor would take a cut during a replay for the end of the hold.
+    /// A successor would take a cut during a replay for the end of the hold. But steps that we draw out must not keep all
+    /// answers back, and a program may be paused until there is a cut.
     pub fn may_cut(&self) -> bool {
-        self.replay.as_ref().is_none_or(|it| it.is_open || it.was_open) && !self.steps.are_under_way()
+        self.replay.as_ref().is_none_or(|it| it.is_open || it.was_open)
+            && (!self.steps.are_under_way() || self.holds.last_turn >= self.uncut_until)
     }
 
     /// A stop must wait meanwhile, or the program would never see what clients had sent.
@@ -341,7 +386,9 @@ impl<C> Ingress<C> {
     pub fn note_cut(&mut self, now: Moment, records: &mut dyn RecordSink, output: &[impl AsRef<[u8]>]) {
         self.horizon.save(records);
         self.carriers.save(records);
+        self.unfinished.save(records, self.steps.bar_input());
         self.steps.note_cut();
+        self.uncut_until = LONG_AGO;
         let now = self.read(now);
         self.probes.note_output(now, output);
     }
@@ -390,9 +437,11 @@ impl<C> Ingress<C> {
     /// for one more round trip to it.
     fn narrow_dates(&mut self, gateway: GatewayId, postmark: Postmark) {
         let now = self.holds.last_turn;
-        if !self.replay.as_ref().is_some_and(|it| it.awaits(gateway))
-            && self.horizon.take_need_of_round_trip(postmark)
-        {
+        if let Some(replay) = self.replay.as_mut().filter(|it| it.awaits(gateway)) {
+            if !self.horizon.has_round_trip(postmark) {
+                replay.prolong(now, gateway, self.horizon.reach());
+            }
+        } else if self.horizon.take_need_of_round_trip(postmark) {
             let replay = self.replay.get_or_insert_with(|| ReplayWait::new(now, 0, Some(now)));
             replay.ask(now, gateway, self.horizon.reach(), self.carriers.contains(gateway));
         }
@@ -401,8 +450,7 @@ impl<C> Ingress<C> {
     /// Whether it could make a request stale that a gateway has yet to replay. That came after the last input went in.
     fn may_overtake_replay(&self, entry: &Entry<C>) -> bool {
         let last_input = self.horizon.inheritance().min(self.restored_from);
-        entry.headers().is_none_or(is_request)
-            && entry.dates(&self.horizon).1 > last_input + HARMLESS - self.horizon.reach()
+        entry.is_request() && entry.dates(&self.horizon).1 > last_input + HARMLESS - self.horizon.reach()
     }
 
     /// A packet ages from its arrival at a gateway, but only while the service could answer anyone.
@@ -458,9 +506,15 @@ impl<C> Ingress<C> {
         self.holds.forget_before(now);
         (self.has_begun, self.behind_replay) = (true, 0);
         self.steps.restart();
+        self.uncut_until = now + steps::LONGEST;
         let segments = self.queue.iter().filter_map(|it| Some((it.headers()?, it.headers()?.tcp?)));
         let ends = segments.filter(|(_, segment)| segment.reset || segment.fin);
-        let hung_up = BTreeSet::from_iter(ends.map(|(headers, _)| headers.inbound_flow()));
+        let mut hung_up = BTreeSet::new();
+        for (headers, segment) in ends {
+            // Its request may have gone in before, and its reset is about to be put last.
+            self.unfinished.note_hang_up(headers.inbound_flow(), &segment);
+            hung_up.insert(headers.inbound_flow());
+        }
         let is_abandoned = |it: &Headers| it.tcp.is_some() && hung_up.contains(&it.inbound_flow());
         order::sort(self.queue.make_contiguous(), &self.horizon, is_abandoned);
 
@@ -470,33 +524,28 @@ impl<C> Ingress<C> {
             let entry = &mut self.queue[index];
             (entry.sent, entry.turn, entry.is_replayed, entry.ends_step) = (LONG_AGO, LONG_AGO, true, false);
             let ((came, latest), headers) = (entry.dates(&self.horizon), entry.headers().copied());
-            if headers.is_some_and(|it| !is_request(&it)) {
+            if !entry.is_request() {
                 continue;
             }
-            if let Input::Packet(_, Some(Headers { tcp: Some(_), .. }), journey) = &mut entry.input
-                && journey.is_roughly_dated
-            {
-                let earliest = v3::at_its_earliest(*journey);
-                journey.is_stale |= self.horizon.judge(entry.arrived, &earliest, true) == Ahead::MuchNewer;
-            }
             if abandoned.take_if(|oldest| *oldest + APART <= latest).is_some() {
-                self.steps.plan(now, Some(&mut self.queue[index - 1].ends_step));
+                self.steps.plan(now, &mut self.queue[index - 1].ends_step);
             }
             if headers.is_some_and(|it| is_abandoned(&it)) {
                 abandoned = Some(abandoned.map_or(came, |oldest| oldest.min(came)));
             }
         }
         // The newer request may come just after the replay.
-        if abandoned.is_some() {
-            self.steps.plan(now, self.queue.back_mut().map(|it| &mut it.ends_step));
+        if let Some(last) = self.queue.back_mut().filter(|_| abandoned.is_some()) {
+            self.steps.plan(now, &mut last.ends_step);
         }
     }
 
     fn let_in(&mut self, now: Nanos, entry: Entry<C>) -> Event<C> {
         self.behind_replay -= usize::from(!entry.is_replayed);
         if entry.ends_step {
-            self.steps.begin(now);
+            self.steps.begin_planned(now);
         }
+        let (is_request, came) = (entry.is_request(), entry.came());
         let (packet, headers, mut journey) = match entry.input {
             Input::Packet(packet, headers, journey) => (packet, headers, journey),
             Input::Command(command) => {
@@ -505,28 +554,40 @@ impl<C> Ingress<C> {
                 return Event::Command(command);
             }
         };
-        if let Some(headers) = headers {
-            // A datagram's sender can't be asked, and must expect any order.
-            if headers.tcp.is_some() {
-                let is_lone_repeat = journey.is_repeat && !entry.is_replayed;
-                let dated = if is_lone_repeat { v3::at_its_earliest(journey) } else { journey };
-                let ahead = self.horizon.judge(entry.arrived, &dated, entry.is_replayed);
+        let ahead = self.horizon.judge(entry.arrived, &journey, entry.is_replayed);
+        match headers {
+            Some(headers @ Headers { tcp: Some(segment), .. }) => {
                 journey.is_stale |= ahead == Ahead::MuchNewer;
                 journey.is_overtaken = ahead == Ahead::MuchNewer
                     || ahead == Ahead::PerhapsNewer && !sabotage::is(Bug::BelieveOvertakenAnswer);
                 self.probes.note_input(now, &headers, &journey);
-            } else if let Some(Postmark { session, at }) = journey.postmark {
-                self.datagrams.entry(session).and_modify(|last| *last = at.max(*last));
+                // Steps keep ACKs back, and so draw repeats. If those counted as new work, steps would breed steps.
+                let is_drawn =
+                    journey.is_repeat && !journey.is_in_doubt() && !sabotage::is(Bug::StepsBreedSteps);
+                let new = (is_request && (entry.is_replayed || !is_drawn)).then_some(came);
+                self.unfinished.note_segment(headers.inbound_flow(), &segment, new);
             }
-            if is_request(&headers) {
-                self.horizon.note_request(now, &journey, entry.is_replayed);
+            Some(Headers { source, .. }) => {
+                // Its sender can't be asked, so only our own delay drops it, and not a path's. A resolver would wait 5 s.
+                let is_held =
+                    entry.is_replayed || nanos(journey.waited) > HARMLESS || journey.postmark.is_none();
+                let is_name = source.port() == NAME_SERVERS_PORT;
+                journey.is_stale |= is_request && ahead == Ahead::MuchNewer && is_held && !is_name;
+                if let Some(Postmark { session, at }) = journey.postmark {
+                    self.datagrams.entry(session).and_modify(|last| *last = at.max(*last));
+                }
             }
+            None => {}
         }
-        Event::Packet(packet, journey.after(span(now - entry.arrived)))
+        // A stale datagram is dropped, and so overtakes nothing.
+        if is_request && !(journey.is_stale && headers.is_some_and(|it| it.tcp.is_none())) {
+            self.horizon.note_request(now, &journey);
+        }
+        Event::Packet(Judged { packet, headers, journey: journey.after(span(now - entry.arrived)) })
     }
 }
 
-/// Whether a program may act on it: it has a connection's bytes, or begins a datagram.
-fn is_request(headers: &Headers) -> bool {
-    headers.tcp.map_or(headers.destination.port() != 0, |it| it.has_data())
+/// Whether it can change what a program reads: it has a connection's bytes or their end, or any part of a datagram.
+fn is_request(headers: &Headers, packet: &[u8]) -> bool {
+    headers.tcp.map_or_else(|| is_datagram(packet), |it| it.is_input())
 }

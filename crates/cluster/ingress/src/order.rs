@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use wire::packet::Headers;
 
+use crate::Entry;
 use crate::horizon::{Horizon, TICK, TOGETHER, drift};
 use crate::time::{LONG_AGO, Nanos};
-use crate::{Entry, is_request};
 
 /// A packet `is_abandoned` if its client has hung up, and so can't be asked about it.
 pub(crate) fn sort<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: impl Fn(&Headers) -> bool) {
@@ -61,7 +61,7 @@ fn go_by_dates<C>(entries: &mut [Entry<C>], horizon: &Horizon, is_abandoned: imp
                 // That leaves room for its gateway's earlier packets.
                 (last + TICK).max(came).min(latest)
             };
-            if is_abandoned && entry.headers().is_some_and(is_request) {
+            if is_abandoned && entry.is_request() {
                 further.push((came - entry.journey().map_or(0, drift), entry.turn));
             }
         }

@@ -53,7 +53,7 @@ impl Probes {
         if let Some(kept) = self.flows.get_mut(&flow).filter(|_| !journey.is_repeat) {
             kept.unanswered_since = None;
         }
-        if journey.is_stale && segment.has_data() && self.flows.len() < MAX_FLOWS {
+        if journey.is_stale && segment.is_input() && self.flows.len() < MAX_FLOWS {
             let new = KeptBack { end: segment.end, until: now, is_probed: false, unanswered_since: None };
             let kept = self.flows.entry(flow).or_insert(new);
             kept.until = now + FORGOTTEN_AFTER;

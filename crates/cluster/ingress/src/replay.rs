@@ -34,6 +34,7 @@ struct Question {
     /// It is when the gateway was first asked, so an answer shows a round trip.
     number: u64,
     until: Nanos,
+    is_prolonged: bool,
 }
 
 pub(crate) struct ReplayWait {
@@ -79,10 +80,18 @@ impl ReplayWait {
         let is_carrier = is_carrier && !sabotage::is(Bug::IgnoreOldLeases);
         let wait = reach + if is_carrier { WAIT_FOR_CARRIER } else { SHORTEST_WAIT };
         let until = now + self.pause.max(wait).min(LONGEST_WAIT);
-        self.awaited.insert(gateway, Question { number: moment(now).0, until });
+        self.awaited.insert(gateway, Question { number: moment(now).0, until, is_prolonged: false });
         (self.next_ask, self.opens) = (self.next_ask.min(now), None);
         if self.is_open {
             self.close();
+        }
+    }
+
+    /// It has brought a request that can't be dated without its answer. It may just have woken, and so gets a whole wait.
+    pub fn prolong(&mut self, now: Nanos, gateway: GatewayId, reach: Nanos) {
+        if let Some(question) = self.awaited.get_mut(&gateway).filter(|it| !it.is_prolonged) {
+            question.until = question.until.max(now + (reach + WAIT_FOR_CARRIER).min(LONGEST_WAIT));
+            question.is_prolonged = true;
         }
     }
 

@@ -1,28 +1,30 @@
-//! Giving the program a replay in steps, so that it is through with an abandoned request before it sees a newer one.
+//! Giving the program input in steps, so that it is through with an abandoned request before it sees a newer one.
 //!
-//! A server that uses `poll` or `select`, or has a thread for each connection, takes what comes together in an order of
-//! its own. So what came clearly later than a request whose client has since hung up waits until the program sleeps.
-//! The same goes for a backlog, as after a standstill that was too brief for a replay.
+//! A server takes what comes together in an order of its own. So what came clearly later than a request whose client has
+//! since hung up waits until the program sleeps. A replay is divided beforehand, and other input as it goes in, by the
+//! program's [unfinished](crate::unfinished) requests.
+//!
+//! A program may never sleep, so steps have a limit. That is in the program's own time: it stands still while we pause
+//! the program, start its host processes, or have no core for it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sabotage::Bug;
-use state::Journey;
-use wire::packet::{Flow, Headers};
 
 use crate::time::{Nanos, nanos};
 
 /// Requests that are 0.1 s apart seem at least so far apart, however roughly their gateways have dated them.
 pub(crate) const APART: Nanos = nanos(Duration::from_millis(30));
-/// For all steps of a replay. A failover must still fit in the promised stall.
-const LONGEST: Nanos = nanos(Duration::from_millis(500));
+/// For all steps between two cuts. A failover must still fit in the promised stall.
+pub(crate) const LONGEST: Nanos = nanos(Duration::from_millis(500));
 /// Over any longer time, steps get one part in so many. Or those that they have made clients give up would draw more.
 const REST: Nanos = 8;
-const LOOK_EVERY: Nanos = nanos(Duration::from_micros(250));
-/// A request that went in longer ago is not part of the same backlog.
-const RECENT: Nanos = nanos(Journey::PROMPT_WITHIN);
-const MOST_LATE: usize = 1 << 16;
+/// A program that runs for this long after it has read all of a step may be one that never sleeps.
+const AFTER_READING: Nanos = nanos(Duration::from_millis(10));
+/// Its steps last at most so many times their limit, however little it gets to run.
+const MOST_STRETCH: Nanos = 4;
+/// The program is looked at after a 16th of the step so far, within these bounds.
+const LOOKS: (Nanos, Nanos) = (nanos(Duration::from_micros(250)), nanos(Duration::from_millis(5)));
 
 /// What the program is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,121 +32,121 @@ pub enum Activity {
     Asleep,
     /// It is awake, and not for a client.
     Computing,
+    /// It has requests in hand, or may have and is kept from running.
     Serving,
 }
 
-/// Late requests that have just come, each with when it did and how late it was.
-#[derive(Default)]
-pub(crate) struct Backlog {
-    requests: BTreeMap<Flow, (Nanos, Nanos)>,
-    last: Option<Nanos>,
-    /// The latest of those whose resets have followed.
-    aborted: Option<(Nanos, Nanos)>,
+/// How the program stands at a turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub activity: Activity,
+    /// The bytes in its sockets.
+    pub unread: u64,
+    /// For how long it has had a core since the last turn. Only [a step](crate::Ingress::awaits_program) needs that.
+    pub ran: Duration,
 }
 
-impl Backlog {
-    /// Says whether the packet is a request that has caught up with an aborted one.
-    pub fn note(&mut self, now: Nanos, headers: &Headers, journey: &Journey) -> bool {
-        if self.last.is_some_and(|last| now >= last + RECENT) || self.requests.len() > MOST_LATE {
-            *self = Self::default();
-        }
-        // Steps keep ACKs back, and so draw repeats. If those counted as a backlog, steps would breed steps.
-        let is_drawn = journey.is_repeat && !journey.is_in_doubt() && !sabotage::is(Bug::StepsBreedSteps);
-        let is_late = !journey.is_prompt() && !is_drawn;
-        if self.last.is_none() && !is_late {
-            return false;
-        }
-        let is_recent = |(at, _): &(Nanos, Nanos)| now < *at + RECENT;
-        // A gateway that was frozen dates all of its backlog alike.
-        let is_ahead =
-            |(_, late): &mut (Nanos, Nanos)| nanos(journey.elapsed) - nanos(journey.doubt) + APART <= *late;
-        self.aborted = self.aborted.filter(is_recent);
-        let has_caught_up = crate::is_request(headers) && self.aborted.take_if(is_ahead).is_some();
-        match headers.tcp {
-            Some(segment) if segment.reset => {
-                let request = self.requests.remove(&headers.inbound_flow()).filter(is_recent);
-                self.aborted = self.aborted.into_iter().chain(request).max_by_key(|(_, late)| *late);
-            }
-            Some(segment) if segment.has_data() && is_late => {
-                self.requests.insert(headers.inbound_flow(), (now, nanos(journey.elapsed)));
-                self.last = Some(now);
-            }
-            _ => {}
-        }
-        has_caught_up
-    }
+/// One that has gone in, and that the program is at work on.
+struct Step {
+    began: Nanos,
+    looked: Nanos,
+    /// For how much longer the program may only compute.
+    share: Nanos,
+    /// For how long it has run with nothing to read.
+    after_reading: Nanos,
 }
 
 #[derive(Default)]
 pub(crate) struct Steps {
     /// How many of the queue's entries end a step.
     left: u32,
-    /// While the program is at work on a step: until when it may only compute, since it may never sleep.
-    share_ends: Option<Nanos>,
-    /// When all steps are over. More backlog gets no more time before a cut, or it could keep all epochs off.
-    limit: Option<Nanos>,
-    /// When the program was last looked at in a step, and when steps will have all of their time again.
-    looked: Nanos,
+    current: Option<Step>,
+    /// For all steps. More input gets no more time before a cut, or it could keep all epochs off.
+    time_left: Option<Nanos>,
+    /// When steps will have all of their time again.
     rested: Nanos,
 }
 
 impl Steps {
     pub fn are_under_way(&self) -> bool {
-        self.left > 0 || self.share_ends.is_some()
+        self.left > 0 || self.bar_input()
     }
 
     pub fn bar_input(&self) -> bool {
-        self.share_ends.is_some()
+        self.current.is_some()
+    }
+
+    /// When the one that the program is at work on began, and when it was last looked at.
+    pub fn current(&self) -> Option<(Nanos, Nanos)> {
+        self.current.as_ref().map(|it| (it.began, it.looked))
     }
 
     pub fn deadline(&self, now: Nanos) -> Option<Nanos> {
-        self.share_ends.and(self.limit).map(|limit| limit.min(now + LOOK_EVERY))
+        let (step, time_left) = self.current.as_ref().zip(self.time_left)?;
+        Some(now + ((now - step.began) / 16).min(time_left).clamp(LOOKS.0, LOOKS.1))
     }
 
     /// The queue is about to be divided anew.
     pub fn restart(&mut self) {
         // The program may still be at work on a step that has gone in.
-        (self.left, self.limit) = (0, self.share_ends.and(self.limit));
+        (self.left, self.time_left) = (0, self.time_left.filter(|_| self.bar_input()));
     }
 
     pub fn note_cut(&mut self) {
-        self.limit = self.limit.filter(|_| self.are_under_way());
+        self.time_left = self.time_left.filter(|_| self.are_under_way());
     }
 
-    /// Ends a step with `last` in the queue, or with what has gone in, unless the time for steps is used up.
-    pub fn plan(&mut self, now: Nanos, last: Option<&mut bool>) {
+    fn time_left(&mut self, now: Nanos) -> Nanos {
         let used = if sabotage::is(Bug::StepsBreedSteps) { 0 } else { (self.rested - now).max(0) / REST };
-        let limit = *self.limit.get_or_insert(now + LONGEST - used);
-        self.looked = if self.bar_input() { self.looked } else { now };
-        match last {
-            _ if now >= limit => {}
-            Some(ends_step) => self.left += u32::from(!std::mem::replace(ends_step, true)),
-            // Other steps may follow.
-            None => _ = self.share_ends.get_or_insert(limit.min(now + LONGEST / 2)),
+        *self.time_left.get_or_insert(LONGEST - used)
+    }
+
+    /// Ends a step with an entry of the queue, unless the time for steps is used up.
+    pub fn plan(&mut self, now: Nanos, ends_step: &mut bool) {
+        if self.time_left(now) > 0 {
+            self.left += u32::from(!std::mem::replace(ends_step, true));
         }
     }
 
-    /// The last entry of a step has gone in.
-    pub fn begin(&mut self, now: Nanos) {
-        let time_left = self.limit.map(|limit| limit - now).filter(|it| *it > 0);
-        self.share_ends = time_left.map(|it| now + it / Nanos::from(self.left));
-        (self.left, self.looked) = (self.left - 1, now);
+    /// Such an entry has gone in.
+    pub fn begin_planned(&mut self, now: Nanos) {
+        self.begin(now, self.left);
+        self.left -= 1;
     }
 
-    pub fn note_activity(&mut self, now: Nanos, activity: Activity) {
-        if self.bar_input() {
-            let looked = std::mem::replace(&mut self.looked, now);
-            self.rested = (self.rested.max(looked) + (now - looked) * REST).min(now + LONGEST * REST);
-        }
-        self.share_ends = self.share_ends.filter(|share_ends| match activity {
-            Activity::Asleep => false,
-            Activity::Computing => now < *share_ends,
-            Activity::Serving => Some(now) < self.limit,
-        });
+    /// Ends a step with what has gone in, unless the time for steps is used up. Others may follow.
+    pub fn begin_unplanned(&mut self, now: Nanos) {
+        self.begin(now, self.left + 2);
+    }
+
+    fn begin(&mut self, now: Nanos, shares: u32) {
+        let time_left = self.time_left(now);
+        let step = Step { began: now, looked: now, share: time_left / Nanos::from(shares), after_reading: 0 };
+        self.current = (time_left > 0).then_some(step);
+    }
+
+    /// Says whether that ends a step.
+    pub fn note_progress(&mut self, now: Nanos, activity: Activity, is_reading: bool, ran: Duration) -> bool {
+        let (Some(step), Some(time_left)) = (&mut self.current, &mut self.time_left) else { return false };
+        let looked = std::mem::replace(&mut step.looked, now);
+        let passed = (now - looked).max(0);
+        let ran = nanos(ran).min(passed);
+        let may_never_sleep = !is_reading && step.after_reading >= AFTER_READING;
+        let (used, tiring) =
+            if may_never_sleep { (ran.max(passed / MOST_STRETCH), passed) } else { (ran, ran) };
+        step.after_reading = if is_reading { 0 } else { step.after_reading + ran };
+        (step.share, *time_left) = (step.share - used, *time_left - used);
+        self.rested = (self.rested.max(looked) + tiring * REST).min(now + LONGEST * REST);
+        let is_over = match activity {
+            Activity::Asleep => true,
+            Activity::Computing if !is_reading => step.share <= 0,
+            _ => *time_left <= 0,
+        };
+        self.current.take_if(|_| is_over).is_some()
     }
 
     /// Lets all the rest go in at once.
-    pub fn cut_short(&mut self, now: Nanos) {
-        (self.share_ends, self.limit) = (None, Some(now));
+    pub fn cut_short(&mut self) {
+        (self.current, self.time_left) = (None, Some(0));
     }
 }

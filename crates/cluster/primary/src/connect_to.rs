@@ -6,11 +6,11 @@
 use std::net::SocketAddrV4;
 
 use bytes::Bytes;
+use ingress::Judged;
 use model::ServiceId;
 use state::{Kind, Moment, Realm, RecordSink, RecordSource};
 use wire::Destination;
 use wire::packet::{Flow, Headers, answerable};
-use wire::refusal::{self, Reason};
 
 use crate::ring::Ring;
 use crate::{Primary, Sandbox};
@@ -110,7 +110,7 @@ impl<S: Sandbox> Primary<S> {
                 let (from, to) = (headers.source.ip(), headers.destination);
                 tracing::warn!("{from} may not connect to {to}: allow that with --connect-to");
             }
-            self.deliver(now, &refusal::of(&headers, packet, Reason::CommProhibited), Default::default());
+            self.deliver(now, Judged::refusal(&headers, packet));
             false
         });
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use model::Intent;
 use state::Moment;
 
+use crate::RunTime;
 use crate::denial::Owed;
 
 /// A longer wait for a commit, or between two looks at the clock, is an outage, and not the program's doing.
@@ -18,37 +19,29 @@ pub(crate) struct Grace {
     half: Option<Duration>,
     /// Whether the program wanted a core at the last look. Only the time for which it gets one then counts.
     wants_core: bool,
-    /// When its CPU time was last read, what that was, and how much of it is yet to be counted.
-    read_at: Moment,
-    run_time: Duration,
-    uncounted: Duration,
+    run_time: RunTime,
     /// By its machine, which puts the end off without a bound.
     pub owed: Owed,
 }
 
 impl Grace {
     pub fn new(now: Moment, left: Duration) -> Self {
-        let (wants_core, run_time, uncounted, owed) = Default::default();
+        let run_time = RunTime::new(now, BETWEEN_LOOKS);
         Self {
             left,
             counted_at: now,
             half: Some(left / 2),
-            wants_core,
-            read_at: now,
+            wants_core: false,
             run_time,
-            uncounted,
-            owed,
+            owed: Owed::default(),
         }
     }
 
     /// After each count.
     pub fn watch(&mut self, wants_core: bool, run_time: impl FnOnce() -> Duration) {
         self.wants_core = wants_core;
-        if wants_core && self.read_at + BETWEEN_LOOKS <= self.counted_at {
-            let before = std::mem::replace(&mut self.run_time, run_time());
-            self.read_at = self.counted_at;
-            // Several threads that run at once use no more of the grace than one.
-            self.uncounted = (self.uncounted + self.run_time.saturating_sub(before)).min(3 * BETWEEN_LOOKS);
+        if wants_core {
+            self.run_time.watch(self.counted_at, run_time);
         }
     }
 
@@ -70,11 +63,8 @@ impl Grace {
         let passed = now - std::mem::replace(&mut self.counted_at, now);
         if !was_held && passed < OUTAGE {
             let passed = self.owed.deduct_from(passed);
-            let least = if self.wants_core { passed / Intent::MOST_STRETCH } else { passed };
-            let used = self.uncounted.clamp(least, passed);
-            if self.wants_core {
-                self.uncounted = self.uncounted.saturating_sub(used);
-            }
+            let least = passed / Intent::MOST_STRETCH;
+            let used = if self.wants_core { self.run_time.count(least, passed) } else { passed };
             self.left = self.left.saturating_sub(used);
         }
         self.left.is_zero()

@@ -1,15 +1,19 @@
 //! Clients' packets and operators' commands, on their way through the [`ingress`] queue to the program.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use ingress::{Activity, Event};
+use ingress::{Activity, Event, Judged, Progress};
 use model::Counters;
 use replica::{Action, Input, Replica};
-use state::{Journey, Moment};
+use state::Moment;
 use wire::GatewayId;
 use wire::packet::Headers;
 
-use crate::{Primary, Sandbox};
+use crate::{Order, Primary, Sandbox};
+
+/// How often the program's CPU time is read during a step.
+pub(crate) const RUN_TIME_EVERY: Duration = Duration::from_millis(5);
 
 impl<S: Sandbox> Primary<S> {
     /// Those that are asked for a replay.
@@ -38,17 +42,16 @@ impl<S: Sandbox> Primary<S> {
 
     /// Gives the program the input that is due. Says whether the replica now has gateways to ask for a replay.
     pub(crate) fn let_input_in(&mut self, now: Moment, replica: &mut Replica) -> bool {
-        if self.ingress.awaits_replay() {
-            self.ingress.note_activity(now, self.activity());
-            if replica.has_passed_fence(now) {
-                self.ingress.note_fence_passed(now);
-            }
+        let progress = self.progress(now);
+        self.ingress.note_progress(now, progress);
+        if self.ingress.awaits_replay() && replica.has_passed_fence(now) {
+            self.ingress.note_fence_passed(now);
         }
         self.ingress.note_given_up(|gateway| replica.has_given_up(gateway));
         let mut has_asked = false;
         while let Some(event) = self.ingress.poll(now) {
             match event {
-                Event::Packet(packet, journey) => self.deliver(now, &packet, journey),
+                Event::Packet(input) => self.deliver(now, input),
                 Event::Command(command) => self.carry_out(command),
                 Event::Ask { gateway, body } => {
                     replica.handle(now, Input::Tell { gateway, body });
@@ -59,19 +62,39 @@ impl<S: Sandbox> Primary<S> {
         has_asked
     }
 
-    fn activity(&self) -> Activity {
-        match () {
-            () if self.has_input || self.sandbox.open().is_busy => Activity::Serving,
-            () if !self.sandbox.is_asleep() => Activity::Computing,
-            () => Activity::Asleep,
+    fn progress(&mut self, now: Moment) -> Progress {
+        let open = self.sandbox.open();
+        let activity = match () {
+            () if self.has_input || open.is_busy || open.is_behind => Activity::Serving,
+            () if !open.reading.is_awake => Activity::Asleep,
+            () if self.is_paused => Activity::Serving,
+            () => Activity::Computing,
+        };
+        let mut ran = Duration::ZERO;
+        // Most steps are over sooner, and so cost no reading.
+        if let Some((began, looked)) = self.ingress.awaits_program().filter(|_| activity != Activity::Asleep)
+        {
+            if began + RUN_TIME_EVERY <= now && !self.is_paused {
+                self.run_time.watch(now, || self.sandbox.poll_run_time());
+            }
+            ran = self.run_time.count(Duration::ZERO, now - looked);
+        }
+        Progress { activity, unread: open.reading.received.saturating_sub(open.reading.read), ran }
+    }
+
+    /// Follows each turn.
+    pub(crate) fn tell_of_delayed_input(&mut self) {
+        let is_delayed = self.ingress.has_input() && self.sandbox.has_program();
+        if std::mem::replace(&mut self.has_told_of_delay, is_delayed) != is_delayed {
+            self.sandbox.tell(Order::InputDelayed(is_delayed));
         }
     }
 
-    pub(crate) fn deliver(&mut self, now: Moment, packet: &[u8], mut journey: Journey) {
-        self.hear(packet, journey.realm);
-        let headers = Headers::of(packet);
+    pub(crate) fn deliver(&mut self, now: Moment, mut input: Judged) {
+        self.hear(input.packet(), input.journey().realm);
+        let headers = input.headers();
         if self.sandbox.times_requests() && headers.is_some_and(|it| it.tcp.is_none_or(|it| it.has_data())) {
-            journey.timed = self.waits.pick(now, &journey);
+            input.set_timed(self.waits.pick(now, input.journey()));
         }
         match headers {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
@@ -87,7 +110,7 @@ impl<S: Sandbox> Primary<S> {
             }
             _ => {}
         }
-        self.sandbox.deliver(now, packet, journey);
+        self.sandbox.deliver(now, input);
         self.has_input |= self.sandbox.has_program();
     }
 }

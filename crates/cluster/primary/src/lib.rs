@@ -33,6 +33,7 @@ mod receipts;
 pub mod records;
 mod reloads;
 mod ring;
+mod run_time;
 mod sandbox;
 mod scrub;
 #[cfg(test)]
@@ -59,6 +60,7 @@ pub use self::life::Life;
 use self::operator::{Command, Requests};
 pub use self::promotion::{NotPromoted, Promotion};
 use self::receipts::Receipts;
+use self::run_time::RunTime;
 pub use self::sandbox::{Cut, DiskUse, Launch, Order, Output, Purpose, Run, Sandbox, Woken};
 use self::scrub::ScrubPace;
 pub use self::timers::Timer;
@@ -80,6 +82,10 @@ pub struct Primary<S: Sandbox> {
     has_input_left: bool,
     /// Whether packets have been delivered since the program last ran.
     has_input: bool,
+    /// What the last [`Order::InputDelayed`] has said.
+    has_told_of_delay: bool,
+    /// For the queue's steps.
+    run_time: RunTime,
     /// How many of the program's packets this primary has refused.
     forbidden: u64,
     waits: Waits,

@@ -83,6 +83,8 @@ impl<S: Sandbox> Primary<S> {
             requests: Requests::new(seed),
             has_input_left: false,
             has_input: false,
+            has_told_of_delay: false,
+            run_time: crate::RunTime::new(now, crate::input::RUN_TIME_EVERY),
             forbidden: 0,
             waits: crate::Waits::new(began),
             contention_at: began,

@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::Result;
 use budget::{Open, Plan};
 use bytes::Bytes;
+use ingress::Judged;
 use model::{Exit, ServiceSpec};
 use operations::health::{Examination, Finding};
 use operations::{Event, Listing, Request};
-use state::{ContentHash, Journey, Moment, Progress, RecordSink, RecordSource, RequestNumber, StateVersion};
+use state::{ContentHash, Moment, Progress, RecordSink, RecordSource, RequestNumber, StateVersion};
 
 /// Whether the program has started. An error is its own fault, such as a missing executable, and is recorded.
 pub type Launch = Result<(), String>;
@@ -45,7 +46,7 @@ pub trait Sandbox {
     /// Limits change at once, and the command at the next restart.
     fn reconfigure(&mut self, setup: Self::Setup);
 
-    fn deliver(&mut self, now: Moment, packet: &[u8], journey: Journey);
+    fn deliver(&mut self, now: Moment, input: Judged);
     fn tell(&mut self, order: Order);
     /// Lets the program run until something needs attention.
     fn run(&mut self, now: Moment, run: Run, interrupt: Self::Interrupt<'_>) -> Result<Woken>;
@@ -104,7 +105,7 @@ pub trait Sandbox {
         std::iter::empty()
     }
 
-    /// Whether it tells of the packets that are [timed](Journey::timed).
+    /// Whether it tells of the packets that are [timed](state::Journey::timed).
     fn times_requests(&self) -> bool {
         false
     }
@@ -176,6 +177,8 @@ pub enum Order {
     Released(u64),
     /// Whether no output can reach the outside. Peers' silence doesn't count against them meanwhile.
     CutOff(bool),
+    /// Whether packets wait in the primary's queue. No connection ends for its peer's silence meanwhile.
+    InputDelayed(bool),
     /// Every connection with the outside is reset. Listeners stay.
     ResetConnections,
     DropUnreadInput,

@@ -132,6 +132,7 @@ fn review(host: &mut impl Host, now: Moment) -> Result<Status> {
     primary.ingress.note_holding(now, is_holding);
     let lacks_gateways = replica.lacks_gateways(now);
     primary.sandbox.tell(Order::CutOff(is_holding || lacks_gateways));
+    primary.tell_of_delayed_input();
     if is_holding {
         primary.budget.note_outage();
     }

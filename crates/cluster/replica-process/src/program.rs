@@ -8,12 +8,13 @@ use anyhow::Result;
 use budget::{Open, Reading};
 use image::listing::unstow;
 use image::{Encoding, Image};
+use ingress::Judged;
 use model::{Exit, ServiceSpec};
 use operations::health::Finding;
 use operations::{FileUpdate, Listing};
 use primary::{Cut, DiskUse, Launch, Order, Output, Purpose, Run, Woken};
 use sandbox::{Attention, EmptySandbox, ExitStatus, NotStarted, Round, Sandbox, Setup};
-use state::{ContentHash, Format, Journey, Moment, Progress, RequestNumber, StateVersion};
+use state::{ContentHash, Format, Moment, Progress, RequestNumber, StateVersion};
 
 use crate::clock::Clock;
 
@@ -185,9 +186,9 @@ impl primary::Sandbox for Program {
         self.expect_running().reconfigure(setup);
     }
 
-    fn deliver(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+    fn deliver(&mut self, now: Moment, input: Judged) {
         if let Owner::Sandbox(sandbox) = &mut self.owner {
-            sandbox.deliver_after(self.clock.instant(now), packet, journey);
+            sandbox.deliver_after(self.clock.instant(now), input.packet(), *input.journey());
         }
     }
 
@@ -200,6 +201,7 @@ impl primary::Sandbox for Program {
             Order::Look(look) => sandbox.look(look),
             Order::Released(mark) => sandbox.released(sandbox::Mark(mark)),
             Order::CutOff(is_cut_off) => sandbox.set_cut_off(is_cut_off),
+            Order::InputDelayed(is_delayed) => sandbox.set_input_delayed(is_delayed),
             Order::ResetConnections => sandbox.reset_connections(),
             Order::DropUnreadInput => sandbox.drop_unread_input(),
             Order::ForgetStop => sandbox.forget_stop(),

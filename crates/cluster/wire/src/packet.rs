@@ -2,9 +2,13 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use smoltcp::wire::TcpSeqNumber;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, UDP_HEADER_LEN, UdpPacket};
+use smoltcp::wire::{IPV4_HEADER_LEN, IpProtocol, Ipv4Packet, TcpPacket, UDP_HEADER_LEN, UdpPacket};
+use state::{Fragment, Fragments, Joined, Moment};
+
+use crate::traffic::MTU;
 
 /// One of a service's connections, or a series of datagrams. The client is the other end, whoever began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +43,11 @@ impl Segment {
         self.syn && self.ack.is_none()
     }
 
+    /// Whether it changes what a program reads: it has bytes, or their end.
+    pub fn is_input(&self) -> bool {
+        (self.has_data() || self.fin) && !self.reset
+    }
+
     pub fn has_data(&self) -> bool {
         self.end.0.wrapping_sub(self.start.0) > i32::from(self.syn) + i32::from(self.fin)
     }
@@ -64,6 +73,32 @@ pub fn is_later_fragment(packet: &[u8]) -> bool {
 pub fn fragment_name(packet: &[u8]) -> Option<(Ipv4Addr, u16)> {
     let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Udp)?;
     (ip.more_frags() || ip.frag_offset() != 0).then(|| (ip.src_addr().octets().into(), ip.ident()))
+}
+
+/// Nothing can be told of a segment in fragments, so it is judged, kept and replayed only as a whole.
+pub fn is_piece_of_segment(packet: &[u8]) -> bool {
+    Ipv4Packet::new_checked(packet)
+        .is_ok_and(|ip| ip.next_header() == IpProtocol::Tcp && (ip.more_frags() || ip.frag_offset() != 0))
+}
+
+/// Takes [such a piece](is_piece_of_segment). If it was the last one missing, returns the whole packet, and when its oldest
+/// piece came. No segment that a service has allowed is longer than the tunnel's MTU.
+pub fn join_segment(fragments: &mut Fragments, came: Moment, piece: &[u8]) -> Option<(Bytes, Moment)> {
+    let ip = Ipv4Packet::new_checked(piece).ok().filter(Ipv4Packet::verify_checksum)?;
+    let fragment = Fragment {
+        name: (ip.src_addr(), IpProtocol::Tcp.into(), ip.ident()),
+        offset: ip.frag_offset().into(),
+        is_last: !ip.more_frags(),
+        bytes: ip.payload(),
+    };
+    let Joined { body, came } = fragments.join(came, fragment, usize::from(MTU) - IPV4_HEADER_LEN).ok()??;
+    let mut whole = Ipv4Packet::new_unchecked([&piece[..IPV4_HEADER_LEN], &body].concat());
+    whole.set_header_len(IPV4_HEADER_LEN as u8);
+    whole.set_total_len((IPV4_HEADER_LEN + body.len()) as u16);
+    whole.set_more_frags(false);
+    whole.set_frag_offset(0);
+    whole.fill_checksum();
+    Some((whole.into_inner().into(), came))
 }
 
 /// The sender of a datagram or a ping, which a service may always answer. An ICMP error is neither: the service itself

@@ -240,6 +240,8 @@ pub enum Mail<'a> {
     Look(state::Look),
     /// Whether no output can reach the outside.
     CutOff(bool),
+    /// Whether packets have come that are kept back.
+    InputDelayed(bool),
     ResetConnections,
     DropUnreadInput,
     SendOwedResets,

@@ -9,6 +9,7 @@ mod buckets;
 mod compat;
 mod deadlines;
 mod format;
+mod fragments;
 mod journey;
 mod names;
 mod queues;
@@ -26,6 +27,7 @@ pub use deadlines::{Deadlines, Leaf};
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};
+pub use fragments::{BadFragment, Fragment, Fragments, Joined};
 pub use journey::{Journey, Postmark, Realm, TAKES_BACK};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};

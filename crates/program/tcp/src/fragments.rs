@@ -1,74 +1,25 @@
-//! IP fragments, joined and made. Those that wait are not saved: a datagram may be lost.
+//! IP fragments, joined and made.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::Ipv4Addr;
-use std::time::Duration;
-
-use smoltcp::wire::{IpProtocol, Ipv4Packet};
-use state::Moment;
+use smoltcp::wire::Ipv4Packet;
+use state::{Fragment, Moment};
 
 use crate::Stack;
 use crate::packet::{IP_HEADER, Malformed};
 
-const MAX_DATAGRAMS: usize = 64;
-const MAX_PIECES: usize = 256;
-const LIFETIME: Duration = Duration::from_secs(30);
 const LONGEST_BODY: usize = u16::MAX as usize - IP_HEADER;
-
-struct Partial {
-    name: (Ipv4Addr, IpProtocol, u16),
-    started: Moment,
-    pieces: BTreeMap<usize, Vec<u8>>,
-    length: Option<usize>,
-}
-
-impl Partial {
-    fn is_whole(&self) -> bool {
-        let end = self
-            .pieces
-            .iter()
-            .try_fold(0, |end, (offset, piece)| (*offset == end).then(|| end + piece.len()));
-        end.is_some() && end == self.length
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Fragments {
-    /// Oldest first.
-    partial: VecDeque<Partial>,
+    partial: state::Fragments,
     split: u16,
 }
 
 impl Fragments {
     /// Takes a fragment, and returns the packet's body if that was the last one missing.
-    pub fn join(&mut self, now: Moment, fragment: &Ipv4Packet<&[u8]>) -> Result<Option<Vec<u8>>, Malformed> {
-        let (offset, piece) = (usize::from(fragment.frag_offset()), fragment.payload());
-        if piece.is_empty() || offset + piece.len() > LONGEST_BODY {
-            return Err(Malformed);
-        }
-        self.partial.retain(|partial| now - partial.started < LIFETIME);
-        let name = (fragment.src_addr(), fragment.next_header(), fragment.ident());
-        let index = self.partial.iter().position(|partial| partial.name == name).unwrap_or_else(|| {
-            if self.partial.len() == MAX_DATAGRAMS {
-                self.partial.pop_front();
-            }
-            self.partial.push_back(Partial { name, started: now, pieces: BTreeMap::new(), length: None });
-            self.partial.len() - 1
-        });
-
-        let partial = &mut self.partial[index];
-        partial.pieces.insert(offset, piece.to_vec());
-        if !fragment.more_frags() {
-            partial.length = Some(offset + piece.len());
-        }
-        if partial.pieces.len() > MAX_PIECES
-            || partial.pieces.values().map(Vec::len).sum::<usize>() > LONGEST_BODY
-        {
-            self.partial.remove(index);
-            return Err(Malformed);
-        }
-        let whole = if partial.is_whole() { self.partial.remove(index) } else { None };
-        Ok(whole.map(|whole| whole.pieces.into_values().flatten().collect()))
+    pub fn join(&mut self, now: Moment, ip: &Ipv4Packet<&[u8]>) -> Result<Option<Vec<u8>>, Malformed> {
+        let (name, offset) = ((ip.src_addr(), ip.next_header().into(), ip.ident()), ip.frag_offset().into());
+        let fragment = Fragment { name, offset, is_last: !ip.more_frags(), bytes: ip.payload() };
+        Ok(self.partial.join(now, fragment, LONGEST_BODY).or(Err(Malformed))?.map(|it| it.body))
     }
 }
 

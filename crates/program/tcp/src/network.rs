@@ -303,6 +303,12 @@ impl Stack {
         self.is_cut_off = is_cut_off;
     }
 
+    /// Says whether packets have come that are kept back. Any peer's answer may be among them, so no connection ends for
+    /// its silence until they have gone in.
+    pub fn set_input_delayed(&mut self, is_delayed: bool) {
+        self.is_input_delayed = is_delayed;
+    }
+
     fn excuse_peers(&mut self, now: Moment) {
         if self.is_cut_off {
             self.resumed = now;

@@ -94,6 +94,7 @@ pub struct Stack {
     /// When this machine took over, or was last cut off.
     pub(crate) resumed: Moment,
     pub(crate) is_cut_off: bool,
+    pub(crate) is_input_delayed: bool,
     pub(crate) allows_timestamps: bool,
     /// As of the last [`Stack::send_owed_resets`].
     pub(crate) has_recent_resets: bool,
@@ -180,6 +181,7 @@ impl Stack {
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
             is_cut_off: false,
+            is_input_delayed: false,
             allows_timestamps: false,
             has_recent_resets: false,
             counters: Counters::default(),
@@ -335,6 +337,7 @@ impl Stack {
             id,
             now,
             resumed: self.resumed,
+            is_input_delayed: self.is_input_delayed,
             socket,
             connection: *before,
             unsaved: self.unsaved.get_mut(&id)?,

@@ -224,14 +224,28 @@ impl World {
             self.trace(format_args!("g{index} gets {}", packets::Shown(&packet)));
             let way = self.network.way_from(index);
             let headers = Headers::of(&packet).expect("clients make sound packets");
-            for request in packets::requests_in(&packet) {
+            let ended =
+                self.requests.ended_by(headers.source).filter(|_| headers.tcp.is_some_and(|it| it.fin));
+            for request in packets::requests_in(&packet).chain(ended) {
                 self.requests.note_reached(request, self.now, index, way);
                 self.requests.note_source(request, headers.source);
+            }
+            if headers.tcp.is_some_and(|it| it.has_data()) && packets::requests_in(&packet).next().is_none() {
+                self.requests.beginnings.push((index, self.now));
             }
             if headers.tcp.is_some_and(|it| it.reset) {
                 self.requests.note_reset(self.now, headers.source, way);
             }
-            self.edges[index].thread.device.push(packet);
+            let sender = packets::client_at(*headers.source.ip()).and_then(|it| self.clients.get(it));
+            let is_split =
+                sender.is_some_and(|it| it.sends_fragments) && headers.tcp.is_some_and(|it| it.has_data());
+            let device = &mut self.edges[index].thread.device;
+            match is_split {
+                true => {
+                    packets::split(&packet, self.random.random()).into_iter().for_each(|it| device.push(it))
+                }
+                false => device.push(packet),
+            }
             self.drive_gateway(index, |_, _| {});
         }
     }

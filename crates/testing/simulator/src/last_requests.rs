@@ -64,6 +64,10 @@ impl World {
                 self.summary.frozen_last_requests += u64::from(freeze.is_some_and(|it| it.contains(&came)));
                 continue;
             }
+            let inputs = || {
+                let copies = carried_out.iter().flat_map(|it| self.requests.copies(*it));
+                copies.chain(self.requests.beginnings.iter().copied())
+            };
             let is_excused = freeze.is_some_and(|freeze| {
                 let earliest = came.min(freeze.start);
                 let may_be_newer = |(other, came): (usize, Moment)| {
@@ -74,7 +78,7 @@ impl World {
                         && came < self.calm_at + 5 * APART
                 };
                 freeze.end + ROUGHNESS + self.network.distances[gateway] > earliest + Journey::STALE_AFTER
-                    || carried_out.iter().any(|it| self.requests.copies(*it).any(may_be_newer))
+                    || inputs().any(may_be_newer)
             });
             // A gateway whose way leads through a backup is cut off while that stands still.
             let is_much_newer = |(other, its): (usize, Moment)| {
@@ -82,9 +86,7 @@ impl World {
             };
             let was_cut_off = cause == BACKUPS_PAUSED
                 && self.requests.was_relayed(request)
-                && carried_out
-                    .iter()
-                    .any(|it| self.requests.copies(*it).any(|it| is_much_newer(it) && it.1 < self.calm_at));
+                && inputs().any(|it| is_much_newer(it) && it.1 < self.calm_at);
             if !is_excused && !was_cut_off && !self.requests.was_passed_by_reset(request) {
                 self.await_last_request(request, cause)?;
             }

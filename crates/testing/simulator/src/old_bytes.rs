@@ -55,6 +55,10 @@ impl World {
             [(Manner::Impatient(timeout), 60), (Manner::Impatient(timeout), 100), (Manner::Parting, 400)]
         {
             self.add_client(manner, Duration::from_millis(think_time));
+            let [sends_fragments, half_closes, sprays] = [(); 3].map(|()| self.random.random_bool(0.3));
+            let client = self.clients.last_mut().expect("it was just added");
+            (client.sends_fragments, client.sprays) = (sends_fragments, sprays);
+            client.half_closes = half_closes && manner != Manner::Parting;
         }
         for index in CROWD {
             self.add_client(Manner::Impatient(timeout), LOOK);

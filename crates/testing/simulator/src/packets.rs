@@ -4,10 +4,10 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bytes::Bytes;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket};
+use smoltcp::wire::{IPV4_HEADER_LEN, IpProtocol, Ipv4Packet, TcpPacket};
 use state::Journey;
 use tcp::{Config, Stack};
-use wire::packet::Headers;
+use wire::packet::{Headers, is_piece_of_segment};
 
 use crate::clients::MOST_CLIENTS;
 use crate::oracle::EpochId;
@@ -19,6 +19,8 @@ pub const REQUEST: usize = size_of::<u32>();
 pub const ANSWER: usize = 2 * REQUEST;
 /// What a message that nobody has asked for has in place of an id.
 pub const PUSH: RequestId = RequestId(u32::MAX);
+/// In a request's bytes: it is complete only at the end of its stream.
+pub const UNTIL_END: u32 = 1 << 30;
 /// No stack and no gateway sends a hop limit as high as this.
 const MARKED: u8 = 128;
 
@@ -56,12 +58,30 @@ pub fn epoch_of(packet: &[u8]) -> Option<EpochId> {
 
 /// Empty for anything but TCP.
 pub fn payload(packet: &[u8]) -> &[u8] {
-    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Tcp);
+    let is_segment = |ip: &Ipv4Packet<_>| ip.next_header() == IpProtocol::Tcp && !is_piece_of_segment(packet);
+    let ip = Ipv4Packet::new_checked(packet).ok().filter(is_segment);
     ip.and_then(|ip| TcpPacket::new_checked(ip.payload()).ok()).map_or(&[], |tcp| tcp.payload())
 }
 
+/// Those that its bytes complete.
 pub fn requests_in(packet: &[u8]) -> impl Iterator<Item = RequestId> {
-    payload(packet).as_chunks().0.iter().map(|id| RequestId(u32::from_le_bytes(*id)))
+    let ids = payload(packet).as_chunks().0.iter().map(|id| RequestId(u32::from_le_bytes(*id)));
+    ids.filter(|it| it.0 & UNTIL_END == 0 || *it == PUSH)
+}
+
+/// The packet in two fragments.
+pub fn split(packet: &[u8], name: u16) -> [Bytes; 2] {
+    let (header, body) = packet.split_at(IPV4_HEADER_LEN);
+    let (first, last) = body.split_at(16);
+    [(0, first), (first.len(), last)].map(|(offset, piece)| {
+        let mut ip = Ipv4Packet::new_unchecked([header, piece].concat());
+        ip.set_total_len((header.len() + piece.len()) as u16);
+        ip.set_ident(name);
+        ip.set_more_frags(offset == 0);
+        ip.set_frag_offset(offset as u16);
+        ip.fill_checksum();
+        ip.into_inner().into()
+    })
 }
 
 /// A packet in a few words, for a trace.

@@ -1,6 +1,6 @@
 //! The service's program, and its kernel around our real TCP. It answers each request, and pushes messages to the listener.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use state::{Moment, RecordSource, Saved};
 use tcp::{Error, Family, Options, Protocol, SocketId, Stack};
 
 use crate::clients::LISTENER;
-use crate::packets::{self, ANSWER, PUSH, REQUEST, SERVICE};
+use crate::packets::{self, ANSWER, PUSH, REQUEST, SERVICE, UNTIL_END};
 use crate::requests::RequestId;
 
 /// The listener is sent a message that it didn't ask for at least this often.
@@ -70,6 +70,8 @@ pub struct Heap {
     listener: Option<SocketId>,
     /// Each with its client, in the order in which they were accepted.
     connections: Vec<(SocketId, usize)>,
+    /// Requests that await the end of their streams.
+    incomplete: BTreeMap<SocketId, RequestId>,
     subscriber: Option<SocketId>,
     pub cut_at: Moment,
 }
@@ -98,6 +100,8 @@ pub struct Program {
     pub events: Vec<Event>,
     /// Whether the next cut is to tell of the program's end.
     pub owes_exit: bool,
+    /// Whether it has yet to look at its sockets since they had news.
+    is_woken: bool,
     next_push: Moment,
     random: SmallRng,
 }
@@ -111,12 +115,12 @@ impl Program {
         let mut stack = Stack::load(records).expect("a stack loads what it has saved");
         stack.allow_timestamps();
         stack.resume_after_takeover(now);
-        Self { owes_exit: !heap.is_running(), ..Self::around(stack, heap, random) }
+        Self { owes_exit: !heap.is_running(), is_woken: true, ..Self::around(stack, heap, random) }
     }
 
     fn around(stack: Stack, heap: Heap, random: SmallRng) -> Self {
-        let (deeds, events, owes_exit, next_push) = Default::default();
-        Self { stack, heap, deeds, events, owes_exit, next_push, random }
+        let (deeds, events, owes_exit, is_woken, next_push) = Default::default();
+        Self { stack, heap, deeds, events, owes_exit, is_woken, next_push, random }
     }
 
     pub fn start(&mut self, release: Release) {
@@ -140,6 +144,7 @@ impl Program {
             (heap.phase, heap.status, heap.ends_at, heap.subscriber) = (heap.phase + 1, status, None, None);
             let sockets = heap.connections.drain(..).map(|(socket, _)| socket).chain(heap.listener.take());
             sockets.for_each(|socket| self.stack.close(now, socket));
+            heap.incomplete.clear();
             self.deeds.steps.push(Step::Ended);
             self.owes_exit = true;
         }
@@ -200,11 +205,17 @@ impl Program {
         }
     }
 
+    pub fn has_work(&mut self) -> bool {
+        self.is_woken = self.is_woken || self.stack.next_event().is_some();
+        self.is_woken
+    }
+
     /// Works until it has nothing left to read. Of what has come together, it takes the newest connection's first.
     pub fn serve(&mut self, now: Moment) {
-        if self.stack.next_event().is_none() {
+        if !self.has_work() {
             return;
         }
+        self.is_woken = false;
         while let Some((socket, peer)) = self.heap.listener.and_then(|it| self.stack.accept(it).ok()) {
             let IpAddr::V4(peer) = peer.ip() else { unreachable!("clients have IPv4 addresses") };
             self.heap.connections.push((socket, packets::client_at(peer).expect("only clients call")));
@@ -213,6 +224,7 @@ impl Program {
             let (socket, client) = self.heap.connections[index];
             if !self.read(now, socket, client) {
                 self.heap.connections.remove(index);
+                self.heap.incomplete.remove(&socket);
                 self.heap.subscriber.take_if(|it| *it == socket);
                 self.stack.close(now, socket);
             }
@@ -224,11 +236,15 @@ impl Program {
     fn read(&mut self, now: Moment, socket: SocketId, client: usize) -> bool {
         let mut bytes = [0; REQUEST];
         loop {
-            match self.stack.recv(now, socket, &mut bytes) {
-                Ok(read) if read.copied == REQUEST => {}
+            let request = match self.stack.recv(now, socket, &mut bytes).map(|it| it.copied) {
+                Ok(REQUEST) => RequestId(u32::from_le_bytes(bytes)),
+                Ok(0) if let Some(request) = self.heap.incomplete.remove(&socket) => request,
                 outcome => return outcome == Err(Error::WouldBlock),
+            };
+            if request.0 & UNTIL_END != 0 {
+                self.heap.incomplete.insert(socket, RequestId(request.0 - UNTIL_END));
+                continue;
             }
-            let request = RequestId(u32::from_le_bytes(bytes));
             self.heap.subscriber = (client == LISTENER).then_some(socket).or(self.heap.subscriber);
             self.deeds.carried_out.push((request, client));
             self.answer(now, socket, request);

@@ -3,6 +3,7 @@
 //! Our machines never put an aborted request behind one that reached a gateway over [`APART`] later. The network may,
 //! by as much as it has delayed the first more than the second.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -40,6 +41,10 @@ struct Delay {
 pub struct Requests {
     all: Vec<Request>,
     delays: Vec<Delay>,
+    /// Those that a FIN from there completes.
+    ends: BTreeMap<SocketAddrV4, RequestId>,
+    /// When the bytes of such requests have reached a gateway. The service can't tell that they are no requests yet.
+    pub beginnings: Vec<(usize, Moment)>,
 }
 
 impl Requests {
@@ -55,6 +60,16 @@ impl Requests {
             is_relayed,
         });
         RequestId(self.all.len() as u32 - 1)
+    }
+
+    /// Its bytes went ahead. It counts as sent only now, with the FIN that completes it.
+    pub fn note_ended(&mut self, request: RequestId, now: Moment, source: SocketAddrV4) {
+        self.all[request.0 as usize].sent = now;
+        self.ends.insert(source, request);
+    }
+
+    pub fn ended_by(&self, source: SocketAddrV4) -> Option<RequestId> {
+        self.ends.get(&source).copied()
     }
 
     pub fn note_reached(&mut self, RequestId(id): RequestId, now: Moment, gateway: usize, way: Duration) {

@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::Result;
 use budget::{Open, Reading};
 use bytes::Bytes;
+use ingress::Judged;
 use model::{Exit, ServiceSpec};
 use operations::Listing;
 use primary::{Cut, Launch, Order, Output, Purpose, Run, Woken};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use state::{
-    ContentHash, Journey, Kind, MemoryRecords, Moment, RecordKey, RecordSink, RecordSource, Saved,
-    StateVersion,
+    ContentHash, Kind, MemoryRecords, Moment, RecordKey, RecordSink, RecordSource, Saved, StateVersion,
 };
 use tcp::Mark;
 
@@ -101,13 +101,14 @@ pub struct Sandbox {
     /// Whether the program has done anything since its last run.
     has_news: bool,
     is_paused: bool,
+    is_kept_from_input: bool,
     seed: u64,
 }
 
 impl Sandbox {
     pub fn new(outside: Outside, image: Image, seed: u64) -> Self {
-        let (program, cut, next_release, has_news, is_paused) = Default::default();
-        Self { outside, image, program, cut, next_release, has_news, is_paused, seed }
+        let (program, cut, next_release, has_news, is_paused, is_kept_from_input) = Default::default();
+        Self { outside, image, program, cut, next_release, has_news, is_paused, is_kept_from_input, seed }
     }
 
     /// By the true clock.
@@ -166,7 +167,8 @@ impl primary::Sandbox for Sandbox {
         self.next_release = release;
     }
 
-    fn deliver(&mut self, _: Moment, packet: &[u8], journey: Journey) {
+    fn deliver(&mut self, _: Moment, input: Judged) {
+        let (packet, journey) = (input.packet(), *input.journey());
         let (Outside { now, temper, is_traced, .. }, Some(program)) = (self.outside, &mut self.program)
         else {
             return;
@@ -188,6 +190,7 @@ impl primary::Sandbox for Sandbox {
             Order::Operate(request) => program.operate(now, request),
             Order::Released(mark) => program.stack.released(Mark(mark), now),
             Order::CutOff(is_cut_off) => program.stack.set_cut_off(now, is_cut_off),
+            Order::InputDelayed(is_delayed) => program.stack.set_input_delayed(is_delayed),
             Order::ResetConnections => program.stack.abort_all(now),
             Order::DropUnreadInput => program.stack.drop_unread_input(),
             Order::SendOwedResets => program.stack.send_owed_resets(now),
@@ -195,7 +198,7 @@ impl primary::Sandbox for Sandbox {
         }
     }
 
-    /// The program takes no time. A pause only keeps it from pushing: unread input would be in an order of its own.
+    /// The program takes no time. Only one that polls reads nothing in a pause, and so has to be given steps.
     fn run(&mut self, _: Moment, run: Run, (): ()) -> Result<Woken> {
         self.is_paused = run.is_paused;
         let (had_output, now) = (self.open().has_output, self.outside.now);
@@ -204,7 +207,11 @@ impl primary::Sandbox for Sandbox {
         if is_due {
             program.advance(now, self.outside.pushes && !run.is_paused);
         }
-        program.serve(now);
+        self.is_kept_from_input =
+            run.is_paused && self.outside.temper == Temper::Polling && program.has_work();
+        if !self.is_kept_from_input {
+            program.serve(now);
+        }
         let has_news = std::mem::take(&mut self.has_news) || !had_output && self.open().has_output;
         Ok(if has_news { Woken::ByProgram } else { Woken::Sleep(run.until) })
     }
@@ -216,7 +223,12 @@ impl primary::Sandbox for Sandbox {
     }
 
     fn is_asleep(&self) -> bool {
-        self.outside.temper != Temper::Restless
+        self.outside.temper != Temper::Restless && !self.is_kept_from_input
+    }
+
+    /// A restless program always has a core.
+    fn poll_run_time(&mut self) -> Duration {
+        if self.outside.temper == Temper::Restless { self.outside.now - Moment(0) } else { Duration::ZERO }
     }
 
     fn since_last_cut(&self) -> Duration {

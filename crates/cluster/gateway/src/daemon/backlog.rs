@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use state::Moment;
+use state::{Journey, Moment};
 
 /// A thread whose queues have not been empty for this long is behind.
 pub(super) const BEHIND_AFTER: Duration = Duration::from_millis(50);
 /// After a standstill this long the whole machine may have stood still, with packets in its card.
-const STANDSTILL: Duration = Duration::from_secs(1);
-/// Those reach the queue within this time.
+const STANDSTILL: Duration = Journey::PROMPT_WITHIN;
+/// Those reach the queue within a tenth of its length, and within this time.
 const AFTERMATH: Duration = Duration::from_millis(100);
 
 pub struct Backlog {
@@ -35,8 +35,11 @@ impl Backlog {
 
     /// Reading began at `began`, took `amount`, and may have gone on until nothing was left.
     pub fn note_read(&mut self, began: Moment, amount: usize, is_empty: bool) {
-        if began >= std::mem::replace(&mut self.last_look, began) + STANDSTILL {
-            self.doubtful_until = began + AFTERMATH;
+        let last_look = std::mem::replace(&mut self.last_look, began);
+        if began >= last_look + STANDSTILL {
+            self.doubtful_until = began + ((began - last_look) / 10).min(AFTERMATH);
+            // Or a thread that stands still between all of its looks would have ever older dates.
+            self.since = if is_empty { last_look } else { self.since };
         }
         self.next.1 += amount;
         if began < self.doubtful_until {
@@ -67,6 +70,15 @@ mod tests {
         assert_eq!(backlog.since(), at(50));
         backlog.note_read(at(9100), 0, true);
         assert_eq!(backlog.since(), at(9100));
+    }
+
+    #[test]
+    fn what_comes_just_after_a_brief_standstill_may_have_lain_in_the_card() {
+        let mut backlog = Backlog::new(at(0), 100);
+        for (now, since) in [(50, 50), (350, 50), (379, 50), (380, 380), (680, 380), (980, 680)] {
+            backlog.note_read(at(now), 1, true);
+            assert_eq!(backlog.since(), at(since), "{now}");
+        }
     }
 
     #[test]

@@ -2,9 +2,10 @@
 
 use super::*;
 
-/// The most seconds ago that a datagram may have reached its gateway. Nothing overtakes one, so only its age counts.
+/// The most seconds ago that a name server's answer may have reached its gateway. Nothing overtakes one, so only its age counts.
 fn oldest_fresh(bench: &mut Bench) -> u64 {
-    (0..200).for_each(|seconds| bench.bring(0, (0, 'd'), repeat(1000 * seconds)));
+    (0..200).for_each(|seconds| bench.push_bytes(0, name_servers_answer(), repeat(1000 * seconds)));
+    bench.poll();
     if bench.ingress.awaits_replay() {
         bench.finish_replay();
     }

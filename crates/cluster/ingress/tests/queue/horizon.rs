@@ -32,53 +32,6 @@ fn a_new_gateways_first_request_waits_for_a_round_trip_and_is_then_not_stale() {
     assert_eq!(bench.take(), "a!b");
 }
 
-/// A copy from a gateway of release 0.3, which has told of no standstill.
-fn rough(millis: u32) -> Journey {
-    Journey { doubt: 50 * MS, is_roughly_dated: true, ..repeat(millis) }
-}
-
-/// It seems 60 ms older than the newer one, and may be 110.
-#[test]
-fn a_repeat_from_release_0_3_may_be_50_ms_older_than_it_says() {
-    for (older_by, expected) in [(30, "a"), (60, "A")] {
-        let mut bench = after_a_failover(|_| {});
-        bench.bring(1, (2, 'a'), rough(1000 + older_by));
-        bench.finish_replay();
-        assert_eq!(bench.take(), expected);
-
-        let mut bench = Bench::new();
-        bench.send(0, (1, 'n'));
-        bench.wait(200);
-        bench.bring(1, (2, 'a'), rough(200 + older_by));
-        assert_eq!(bench.take(), format!("n{expected}"));
-    }
-}
-
-/// Such a gateway reads its queues in no order, and dates all of a backlog alike.
-#[test]
-fn what_release_0_3_has_kept_may_be_as_new_as_its_message() {
-    for is_replayed in [false, true] {
-        let mut bench = if is_replayed { after_a_failover(|_| {}) } else { Bench::new() };
-        bench.bring(1, (1, 'n'), rough(400));
-        is_replayed.then(|| bench.finish_replay());
-        bench.bring(1, (2, 'x'), rough(400));
-        assert_eq!(bench.take(), "nX");
-    }
-}
-
-/// These are a crowd's simultaneous last requests. The very same messages come if the gateway was behind, and has read
-/// a request before one that was given up for it. So this order is a limit of the fault model.
-#[test]
-fn within_one_replay_the_dates_of_release_0_3_are_taken_as_told() {
-    let mut bench = after_a_failover(|_| {});
-    for (index, port, name) in [(0, 1, 'a'), (1, 2, 'b'), (1, 3, 'c')] {
-        [name, RESET].into_iter().for_each(|name| bench.bring(index, (port, name), rough(400)));
-    }
-    bench.finish_replay();
-    bench.wait(1);
-    assert_eq!(bench.take().replace(RESET, ""), "abc");
-}
-
 #[test]
 fn a_held_request_is_stale_exactly_if_newer_input_has_gone_in() {
     for held in [frozen, repeat] {
@@ -199,14 +152,13 @@ fn an_operators_command_overtakes_as_a_request_does() {
 }
 
 #[test]
-fn only_requests_move_the_horizon_and_no_datagram_is_behind_it() {
+fn only_requests_move_the_horizon() {
     let mut bench = Bench::new();
     [ACK, RESET].into_iter().for_each(|name| bench.send(0, (1, name)));
     bench.bring(1, (2, 'a'), repeat(900));
     bench.send(0, (0, 'd'));
-    bench.bring(1, (0, 'e'), frozen(500));
     bench.bring(1, (3, 'x'), frozen(500));
-    assert_eq!(bench.take(), ".!adeX");
+    assert_eq!(bench.take(), ".!adX");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The queue, driven as a primary drives it, between two gateways whose clocks and paths the tests choose.
 
 mod age;
+mod gate;
 mod horizon;
 mod probes;
 mod replay;
@@ -10,16 +11,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ingress::{Activity, Event, Holds, Ingress};
+use ingress::{Activity, Event, Holds, Ingress, Progress};
 use state::{Journey, Kind, Moment, Postmark, RecordKey, RecordSink, RecordSource};
 use wire::GatewayId;
 use wire::traffic::OutboundBody;
 
 const MS: Duration = Duration::from_millis(1);
-/// As a packet's name, these stand for a reset, a bare ACK and a SYN.
+/// As a packet's name, these stand for a reset, a bare ACK, a SYN and a bare FIN.
 const RESET: char = '!';
 const ACK: char = '.';
 const SYN: char = '^';
+const FIN: char = '$';
 
 #[derive(Clone, Default)]
 struct Records(BTreeMap<RecordKey, Vec<u8>>);
@@ -46,7 +48,7 @@ fn gateway(index: usize) -> GatewayId {
 
 /// A segment from that port, whose one byte is its name. Port 0 sends a datagram instead.
 fn packet(port: u8, name: char) -> Bytes {
-    let data = if [RESET, ACK, SYN].contains(&name) { &[][..] } else { &[name as u8][..] };
+    let data = if [RESET, ACK, SYN, FIN].contains(&name) { &[][..] } else { &[name as u8][..] };
     let (protocol, header) = match port {
         0 => (17, vec![0, 9, 0, 80, 0, 9, 0, 0]),
         _ => (
@@ -68,6 +70,7 @@ fn packet(port: u8, name: char) -> Bytes {
                 match name {
                     RESET => 0x14,
                     SYN => 0x02,
+                    FIN => 0x11,
                     _ => 0x10,
                 },
                 0,
@@ -84,10 +87,17 @@ fn packet(port: u8, name: char) -> Bytes {
     [&ip[..], &header, data].concat().into()
 }
 
+fn name_servers_answer() -> Bytes {
+    let mut answer = packet(0, 'e').to_vec();
+    answer[21] = 53;
+    answer.into()
+}
+
 fn name_of(packet: &[u8]) -> char {
     match packet {
         [.., 0x14, _, _, _, _, _, _] if packet.len() == 40 => RESET,
         [.., 0x02, _, _, _, _, _, _] if packet.len() == 40 => SYN,
+        [.., 0x11, _, _, _, _, _, _] if packet.len() == 40 => FIN,
         _ if packet.len() == 40 => ACK,
         _ => packet[packet.len() - 1].into(),
     }
@@ -125,6 +135,9 @@ struct Bench {
     leads: [Duration; 2],
     paths: [Duration; 2],
     activity: Activity,
+    /// What the program has yet to read, and whether we keep it from running.
+    unread: u64,
+    is_held: bool,
     /// The requests for a replay that have yet to be answered.
     asked: BTreeMap<GatewayId, (u64, Option<Duration>)>,
     /// What has gone in since this was last taken. A command has the default journey.
@@ -137,9 +150,10 @@ impl Bench {
         let (now, records) = (Moment(0) + 10_000 * MS, Records::default());
         let ingress =
             Ingress::new(now, now, Holds::new(now), epoch_age, [0, 1].map(gateway).into(), &records);
-        let (paths, asked, input) = Default::default();
+        let (paths, asked, input, unread, is_held) = Default::default();
         let (sessions, leads, activity) = ([1, 2], [5_000_000 * MS, 70_000 * MS], Activity::Asleep);
-        Self { now, holds: Holds::new(now), records, ingress, sessions, leads, paths, activity, asked, input }
+        let holds = Holds::new(now);
+        Self { now, holds, records, ingress, sessions, leads, paths, activity, unread, is_held, asked, input }
     }
 
     /// A primary that has been at work for a while, with a second gateway that is so far away.
@@ -166,10 +180,11 @@ impl Bench {
     }
 
     fn poll(&mut self) {
-        self.ingress.note_activity(self.now, self.activity);
+        let ran = if self.is_held { Duration::ZERO } else { Duration::MAX };
+        self.ingress.note_progress(self.now, Progress { activity: self.activity, unread: self.unread, ran });
         while let Some(event) = self.ingress.poll(self.now) {
             match event {
-                Event::Packet(packet, journey) => self.input.push((name_of(&packet), journey)),
+                Event::Packet(it) => self.input.push((name_of(it.packet()), *it.journey())),
                 Event::Command(name) => self.input.push((name, Journey::default())),
                 Event::Ask { gateway, body: OutboundBody::Replay { number, within } } => {
                     self.asked.insert(gateway, (number, within));
@@ -207,8 +222,12 @@ impl Bench {
     }
 
     fn push(&mut self, index: usize, (port, name): (u8, char), journey: Journey) {
+        self.push_bytes(index, packet(port, name), journey);
+    }
+
+    fn push_bytes(&mut self, index: usize, packet: Bytes, journey: Journey) {
         let postmark = Some(self.hear(index, None));
-        self.ingress.push_packet(self.now, packet(port, name), Journey { postmark, ..journey });
+        self.ingress.push_packet(self.now, packet, Journey { postmark, ..journey });
     }
 
     fn bring(&mut self, index: usize, what: (u8, char), journey: Journey) {

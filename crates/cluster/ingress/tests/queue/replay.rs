@@ -207,6 +207,24 @@ fn a_last_request_is_not_lost_because_its_gateway_has_no_lease_and_answers_late(
     }
 }
 
+#[test]
+fn a_gateway_that_wakes_just_before_the_wait_for_it_ends_has_time_to_date_its_last_request() {
+    let mut bench = after_a_crash(Bench::new(), 1700);
+    bench.answer_replay(0);
+    bench.wait(30);
+    // It has stood still with this message, and has yet to read the question.
+    bench.paths[1] = 1700 * MS;
+    ['a', RESET].into_iter().for_each(|name| bench.send(1, (2, name)));
+    bench.paths[1] = Duration::ZERO;
+    for _ in 0..2 {
+        bench.wait(30);
+        assert_eq!(bench.take(), "");
+        bench.answer_replay(1);
+    }
+    bench.wait(1);
+    assert_eq!(bench.take(), "a!");
+}
+
 /// The second gateway's client has been idle, and sends a last request just as the primary fails.
 fn last_request_comes_late(mut bench: Bench, answers_after: u32) -> String {
     bench.cut(&[]);

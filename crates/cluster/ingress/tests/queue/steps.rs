@@ -131,15 +131,97 @@ fn input_that_is_steadily_late_or_prompt_waits_for_nothing() {
     for late in [0, 900] {
         assert_eq!(bring_backlog(&mut bench, &[(1, 'a', late), (1, RESET, late), (2, 'b', late)]), "a!b");
     }
-    bench.wait(100);
+    after(&mut bench, 100, Asleep);
     assert_eq!(bring_backlog(&mut bench, &[(2, RESET, 0), (3, 'c', 0)]), "!c");
 }
 
 #[test]
-fn a_program_that_takes_long_over_an_abandoned_request_sees_no_newer_one() {
-    let mut bench = with_two_abandoned();
-    let [_, newer] = [0, 600].map(|it| after(&mut bench, it, Serving));
-    known_bug::shows("replay-at-once", newer.is_empty().then_some(()).ok_or(format!("it got {newer}")));
+fn time_for_which_we_hold_the_program_uses_up_no_step_and_keeps_no_cut_off() {
+    for activity in [Serving, Computing] {
+        let mut bench = with_two_abandoned();
+        bench.is_held = true;
+        assert_eq!([0, 600, 1900, 1900, 1900].map(|it| after(&mut bench, it, activity)).concat(), "ab");
+        bench.cut(&[]);
+        bench.is_held = false;
+        assert_eq!([Serving, Asleep].map(|it| after(&mut bench, 240, it)), ["", "cd!!"]);
+    }
+}
+
+/// A heavy writer may get a hundredth of the time, and never sleep.
+#[test]
+fn once_the_program_has_read_a_step_and_goes_on_running_our_time_counts_by_a_quarter() {
+    for (unread, rest) in [(0, "cd!!"), (1, "")] {
+        let mut bench = with_two_abandoned();
+        bench.unread = unread;
+        assert_eq!(after(&mut bench, 10, Serving), "ab");
+        bench.is_held = true;
+        assert_eq!([1950, 10].map(|it| after(&mut bench, it, Serving)), ["", rest]);
+    }
+}
+
+/// A prompt request goes in while the program is at that, and 150 ms later its client hangs up.
+fn hang_up(bench: &mut Bench, activity: Activity, end: char) {
+    bench.activity = activity;
+    bench.send(0, (1, 'a'));
+    after(bench, 150, activity);
+    bench.send(0, (1, end));
+    bench.take();
+}
+
+#[test]
+fn prompt_input_that_piles_up_behind_a_held_program_goes_in_steps() {
+    for end in [RESET, FIN] {
+        let mut bench = Bench { is_held: true, ..Bench::new() };
+        hang_up(&mut bench, Serving, end);
+        for (port, name) in [(2, 'b'), (2, RESET), (3, 'c')] {
+            bench.wait(600);
+            bench.send(0, (port, name));
+        }
+        assert!(bench.ingress.may_cut());
+        assert_eq!(
+            [Serving, Asleep, Serving, Asleep].map(|it| after(&mut bench, 0, it)),
+            ["", "b!", "", "c"]
+        );
+    }
+}
+
+#[test]
+fn a_program_that_keeps_up_needs_no_step_though_it_never_sleeps() {
+    for (activity, unread, newer) in [(Asleep, 1, "b"), (Computing, 0, "b"), (Computing, 1, "")] {
+        let mut bench = Bench { unread, ..Bench::new() };
+        hang_up(&mut bench, activity, RESET);
+        bench.send(0, (2, 'b'));
+        assert_eq!(bench.take(), newer);
+    }
+}
+
+#[test]
+fn a_client_that_closes_after_its_answer_has_abandoned_nothing() {
+    let mut bench = Bench { activity: Serving, ..Bench::new() };
+    bench.send(0, (1, 'a'));
+    bench.wait(150);
+    let mut end = packet(1, FIN).to_vec();
+    end[31] += 1;
+    bench.push_bytes(0, end.into(), Journey::default());
+    bench.send(0, (2, 'b'));
+    assert_eq!(bench.take(), "a$b");
+}
+
+#[test]
+fn a_successor_lets_the_program_finish_an_abandoned_request_that_is_in_the_epoch() {
+    for is_reset_in_epoch in [true, false] {
+        let mut bench = Bench { is_held: true, ..Bench::new() };
+        hang_up(&mut bench, Serving, if is_reset_in_epoch { RESET } else { ACK });
+        bench.cut(&[]);
+        bench.wait(300);
+        bench.fail_over(300);
+        if !is_reset_in_epoch {
+            bench.bring(0, (1, RESET), repeat(250));
+        }
+        bench.bring(0, (2, 'b'), repeat(100));
+        bench.finish_replay();
+        assert_eq!([Serving, Asleep].map(|it| after(&mut bench, 900, it).replace(RESET, "")), ["", "b"]);
+    }
 }
 
 #[test]

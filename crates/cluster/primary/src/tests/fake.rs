@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use budget::Open;
+use ingress::Judged;
 use model::{Exit, ServiceSpec};
 use operations::{Event, Listing, Operation, OperationId, Outcome, Request};
 use serde::{Deserialize, Serialize};
-use state::{ContentHash, Journey, Kind, MemoryRecords, Moment, RecordKey, RecordSink, StateVersion};
+use state::{ContentHash, Kind, MemoryRecords, Moment, RecordKey, RecordSink, StateVersion};
 
 use crate::{Cut, Launch, Order, Output, Purpose, Run, Sandbox, Woken};
 
@@ -46,6 +47,7 @@ pub struct Fake {
     pub committed: MemoryRecords,
     uncommitted: VecDeque<(u64, MemoryRecords)>,
     pub kernel: Option<Kernel>,
+    pub is_input_delayed: bool,
     pub purpose: Option<Purpose>,
     next_command: String,
     mail: Vec<Order>,
@@ -157,11 +159,13 @@ impl Sandbox for Fake {
         self.next_command = command;
     }
 
-    fn deliver(&mut self, _: Moment, _: &[u8], _: Journey) {}
+    fn deliver(&mut self, _: Moment, _: Judged) {}
 
     fn tell(&mut self, order: Order) {
-        if let Order::Operate(_) | Order::SendOwedResets = order {
-            self.mail.push(order);
+        match order {
+            Order::Operate(_) | Order::SendOwedResets => self.mail.push(order),
+            Order::InputDelayed(is_delayed) => self.is_input_delayed = is_delayed,
+            _ => {}
         }
     }
 

@@ -406,3 +406,18 @@ fn a_grace_lasts_for_as_long_as_a_starved_machine_makes_it() {
     starve(&mut bench, 45, 0.02, false);
     assert!(bench.history().ends_with("kill"));
 }
+
+#[test]
+fn tcp_is_told_for_as_long_as_input_waits_in_the_queue() {
+    let mut bench = Bench::new(spec("server"));
+    bench.pass(SECOND);
+    let now = bench.now;
+    let primary = bench.primary();
+    primary.set_gateways(["g1".parse().unwrap()].into());
+    primary.ingress.note_missed(now, Duration::ZERO);
+    primary.ingress.push_packet(now, bytes::Bytes::new(), Default::default());
+    for (time, is_delayed) in [(SECOND / 100, true), (SECOND, false)] {
+        bench.pass(time);
+        assert_eq!(bench.primary().sandbox().is_input_delayed, is_delayed);
+    }
+}

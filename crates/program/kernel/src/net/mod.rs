@@ -188,6 +188,11 @@ impl Kernel {
         self.with_stack(|stack| stack.set_cut_off(now, is_cut_off));
     }
 
+    /// See [`tcp::Stack::set_input_delayed`].
+    pub fn set_input_delayed(&mut self, is_delayed: bool) {
+        self.net.stack.set_input_delayed(is_delayed);
+    }
+
     /// After a restore that may have lost packets: sends again whatever a peer may have missed.
     pub fn resume_after_takeover(&mut self, now: Moment) {
         options::apply_remembered(self, now);

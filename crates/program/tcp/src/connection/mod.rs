@@ -329,6 +329,8 @@ pub(crate) struct Stream<'a> {
     pub now: Moment,
     /// Time before this was not ours to count against the peer.
     pub resumed: Moment,
+    /// See [`Stack::set_input_delayed`](crate::Stack::set_input_delayed).
+    pub is_input_delayed: bool,
     pub socket: &'a Socket,
     pub connection: Connection,
     pub unsaved: &'a mut Unsaved,

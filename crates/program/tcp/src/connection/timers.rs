@@ -3,6 +3,7 @@
 //! The wait for an answer starts when the question is released, and it stops when the timer fires,
 //! until the next attempt is released in turn. So however long output is held, that time is not
 //! taken for loss and doesn't count towards giving up. Nor does any time in which the stack is cut off.
+//! And nobody is given up while its answer may be among the input that the primary delays.
 
 use std::time::Duration;
 
@@ -268,6 +269,7 @@ impl Stream<'_> {
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 
         let is_excused = self.unsaved.retries.waiting_since.is_some_and(|it| self.was_cut_off_since(it));
+        let may_have_answered = self.may_have_answered();
         let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         if retries.keep_alives > 0 && !matches!(timer, Timer::KeepAlive) {
             // The program has written since, and that has a wait of its own.
@@ -296,7 +298,7 @@ impl Stream<'_> {
                 retries.probe = Probe::Due;
                 self.count_timeout();
             }
-            Timer::KeepAlive if retries.is_peer_dead(&self.socket.options) => {
+            Timer::KeepAlive if retries.is_peer_dead(&self.socket.options) && !may_have_answered => {
                 self.abort(Error::TimedOut);
             }
             Timer::KeepAlive => {
@@ -307,7 +309,12 @@ impl Stream<'_> {
         }
     }
 
+    fn may_have_answered(&self) -> bool {
+        self.is_input_delayed && !self.connection.route.is_internal()
+    }
+
     fn count_timeout(&mut self) {
+        let may_have_answered = self.may_have_answered();
         let retries = &mut self.unsaved.retries;
         retries.timeouts = retries.timeouts.saturating_add(1);
         let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
@@ -317,7 +324,9 @@ impl Stream<'_> {
         let limit = self.socket.options.user_timeout.filter(|_| !is_half_open).unwrap_or(usual);
         let may_lack_gateway = !self.connection.route.is_internal() && !self.connection.state.is_opening();
         let limit = if may_lack_gateway { limit.max(LEAST_LIMIT) } else { limit };
-        if retries.silence >= limit || retries.has_refused_too_long(&self.socket.options) {
+        if retries.silence >= limit && !may_have_answered
+            || retries.has_refused_too_long(&self.socket.options)
+        {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
             // Linux says nothing. But only a reset keeps the primary from delivering a request after all.
             let has_request = self.socket.holds_port && !self.connection.state.is_opening();

@@ -51,6 +51,22 @@ fn a_user_timeout_leaves_time_to_find_another_gateway() {
     }
 }
 
+#[test]
+fn no_peer_is_given_up_while_its_answer_may_be_among_delayed_input() {
+    for has_answered in [true, false] {
+        for ((mut script, id), answer) in
+            [(with_keep_alive(2), ". 1 ack 1"), (with_user_timeout(1000), ". 1 ack 4")]
+        {
+            script.stack.set_input_delayed(true);
+            pass(&mut script, 30);
+            has_answered.then(|| script.inject(answer));
+            script.stack.set_input_delayed(false);
+            pass(&mut script, 6);
+            assert_eq!(script.read(id), Err(if has_answered { Error::WouldBlock } else { Error::TimedOut }));
+        }
+    }
+}
+
 /// Longer than any of the stack's own limits.
 fn pass_outage(script: &mut Script) {
     script.stack.set_cut_off(script.now, true);

@@ -55,6 +55,21 @@ fn a_stale_request_is_dropped_at_a_reset() {
 }
 
 #[test]
+fn a_stale_fin_ends_the_stream_only_if_its_peer_answers() {
+    for (word, end) in [(". 4 ack 1", Ok(vec![])), ("R. 4 ack 1", Err(Error::ConnectionReset))] {
+        let (mut script, id) = Script::connected();
+        script.inject(". 1:3 ack 1");
+        script.wait_ms(10_000);
+        script.expect(&[". 1 ack 3"]);
+        bring(&mut script, 10, &["F. 3 ack 1"]);
+        assert_eq!([script.read(id), script.read(id)], [Ok(vec![1, 2]), Err(Error::WouldBlock)]);
+        script.expect(&[". 1 ack 3", ". 0 ack 3"]);
+        script.inject(word);
+        assert_eq!(script.read(id), end);
+    }
+}
+
+#[test]
 fn what_was_acknowledged_before_a_stale_request_is_read_all_the_same() {
     let (mut script, id) = Script::connected();
     script.inject(". 1:3 ack 1");

@@ -3,6 +3,7 @@
 //! Our stack's own timers are far brisker than that, and would hide a gateway that fails to replay.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::Shutdown;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -87,6 +88,12 @@ impl Host {
     pub fn send(&mut self, now: Moment, port: Port, request: RequestId) {
         let sent = self.stack.send(now, self.connections[&port].socket, &request.0.to_le_bytes(), None);
         assert_eq!(sent, Ok(packets::REQUEST));
+        self.transmit(now, true);
+    }
+
+    /// Closes its sending half.
+    pub fn end(&mut self, now: Moment, port: Port) {
+        assert_eq!(self.stack.shutdown(now, self.connections[&port].socket, Shutdown::Write), Ok(()));
         self.transmit(now, true);
     }
 

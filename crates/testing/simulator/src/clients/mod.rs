@@ -5,6 +5,7 @@
 mod host;
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use wire::packet::Headers;
 
 use self::host::{Host, Port};
 use crate::edge::{GATEWAYS, home_gateway};
-use crate::packets::{self, PUSH};
+use crate::packets::{self, PUSH, UNTIL_END};
 use crate::program::PUSH_INTERVAL;
 use crate::requests::RequestId;
 use crate::world::{Event, World};
@@ -46,6 +47,13 @@ pub struct Client {
     think_time: Duration,
     /// It sends no new request meanwhile.
     pub is_quiet: bool,
+    /// Its requests reach the gateways in fragments.
+    pub sends_fragments: bool,
+    /// It sends a request's bytes as soon as a connection is open, and its FIN when it makes that request.
+    pub half_closes: bool,
+    begun: VecDeque<(RequestId, Port)>,
+    /// Its resets take the other gateway, if the two share their clients.
+    pub sprays: bool,
     host: Host,
     ports: Vec<Port>,
     /// The program's, as far as anyone had seen when it opened its first connection.
@@ -69,6 +77,10 @@ impl Client {
             manner,
             think_time,
             is_quiet: false,
+            sends_fragments: false,
+            half_closes: false,
+            begun: VecDeque::new(),
+            sprays: false,
             host: Host::new(number, secret),
             ports: Vec::new(),
             phase: 0,
@@ -111,6 +123,7 @@ impl Client {
 
     fn abort(&mut self, now: Moment, port: Port) {
         self.ports.retain(|it| *it != port);
+        self.begun.retain(|(_, it)| *it != port);
         self.host.abort(now, port);
     }
 
@@ -126,6 +139,10 @@ impl Client {
                 Manner::Listening => Some(now + PUSH_INTERVAL),
                 _ => (!self.unanswered.is_empty()).then_some(now),
             };
+            if self.half_closes {
+                self.abort(now, port);
+                break;
+            }
         }
         Ok(count)
     }
@@ -213,13 +230,43 @@ impl World {
         }
     }
 
+    fn begin_requests(&mut self, index: usize) {
+        let Client { host, ports, begun, unanswered, .. } = &mut self.clients[index];
+        for &port in &*ports {
+            let is_used = begun.iter().any(|it| it.1 == port) || unanswered.iter().any(|it| it.1 == port);
+            if host.is_open(port) && !is_used {
+                let request = self.requests.add(self.now);
+                host.send(self.now, port, RequestId(request.0 | UNTIL_END));
+                begun.push_back((request, port));
+            }
+        }
+    }
+
+    /// Returns it, with the connection that it has taken, unless none is open.
+    fn send_request(&mut self, index: usize) -> Option<(RequestId, Port)> {
+        let (now, client) = (self.now, &mut self.clients[index]);
+        if client.half_closes {
+            let (request, port) = client.begun.pop_front()?;
+            client.host.end(now, port);
+            self.requests.note_ended(request, now, SocketAddrV4::new(packets::client_address(index), port));
+            return Some((request, port));
+        }
+        let port =
+            *client.ports.iter().filter(|port| client.host.is_open(**port)).choose(&mut self.random)?;
+        let request = self.requests.add(now);
+        client.host.send(now, port, request);
+        Some((request, port))
+    }
+
     fn send_requests(&mut self, index: usize) {
-        while let (now, client @ Client { unsent: 1.., .. }) = (self.now, &mut self.clients[index]) {
-            let open = client.ports.iter().filter(|port| client.host.is_open(**port));
-            let Some(&port) = open.choose(&mut self.random) else { return };
-            let request = self.requests.add(now);
+        if self.clients[index].half_closes {
+            self.begin_requests(index);
+        }
+        while self.clients[index].unsent > 0
+            && let Some((request, port)) = self.send_request(index)
+        {
+            let (now, client) = (self.now, &mut self.clients[index]);
             client.unsent -= 1;
-            client.host.send(now, port, request);
             if client.manner == Manner::Parting {
                 client.abort(now, port);
                 (client.longest_stall, client.waiting_since) = (client.stall(now), None);
@@ -271,7 +318,12 @@ impl World {
         host.advance(self.now);
         for (port, packet) in std::mem::take(&mut host.output) {
             let route = self.clients[index].host.routes.get(&port).copied();
-            self.send_from_client(route.unwrap_or(home_gateway(index)), packet);
+            let is_reset = || Headers::of(&packet).and_then(|it| it.tcp).is_some_and(|it| it.reset);
+            let strays = self.clients[index].sprays && self.setup.shared_gateways && is_reset();
+            self.send_from_client(
+                (route.unwrap_or(home_gateway(index)) + usize::from(strays)) % GATEWAYS,
+                packet,
+            );
         }
         let Client { host, wake_at, .. } = &self.clients[index];
         self.clients[index].wake_at = self.wake_earlier(*wake_at, host.deadline(), Event::WakeClient(index));
