@@ -177,6 +177,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After an old release had finished a stop, a crash was never restarted](stale-stop.md)
 - [A starved primary stays while its backups' cores are never idle](starved-primary-stays.md)
 - [Sound programs were restarted for the time in which they waited for a core](starved-programs-restarted.md)
+- [`status` said that a service held, when only the operator could not reach its primary](status-of-an-unseen-primary.md)
 - [A stop overtook the replay, and a client was reset](stop-before-the-replay.md)
 - [A restart across a failover killed the program with no SIGTERM](stop-forgotten-in-a-failover.md)
 - [Replicas and daemons that had no place stayed](strays.md)
@@ -535,6 +536,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A program is charged for time that it waited for a core](throttled-time-is-charged.md)
 - [A `ppoll` with no time left let no signal in](timeout-before-signal.md)
 - [A periodic timer that was set in the past lost its phase](timer-loses-phase.md)
+- [`timerfd_settime` refused `TFD_TIMER_CANCEL_ON_SET`](timer-that-a-clock-cancels.md)
 - [A long copy between files could be torn, or made twice](torn-long-copies.md)
 - [A write of over 256 kB could be torn](torn-long-writes.md)
 - [Small writes to a unix stream or a terminal were split, and mixed](torn-small-writes.md)

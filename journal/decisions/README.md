@@ -102,6 +102,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Switches that are off by default](defaults.md)
 - [Where a service may connect to](egress.md)
 - [Five replicas](five-replicas.md)
+- [Freezing release 0.4, and what became of the tests that mixed 0.3](freezing-0.4.md)
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md)
 - [Health](health.md)
 - [The replica's jail](jail.md)

@@ -47,6 +47,15 @@ TEST(a_timerfd_expires_once) {
     CHECK_EQ(setting.it_value.tv_sec + setting.it_value.tv_nsec, 0);
 }
 
+TEST(a_timerfd_that_a_change_of_the_clock_would_cancel_expires) {
+    int fd = timerfd_create(CLOCK_REALTIME, 0);
+    struct itimerspec setting = {0};
+    clock_gettime(CLOCK_REALTIME, &setting.it_value);
+    CHECK_EQ(timerfd_settime(fd, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &setting, NULL), 0);
+    CHECK_EQ(take(fd), 1);
+    CHECK_ERRNO(timerfd_settime(fd, 4, &setting, NULL), EINVAL);
+}
+
 TEST(a_periodic_timerfd_counts_missed_periods) {
     int fd = timerfd_create(CLOCK_REALTIME, TFD_NONBLOCK);
     struct itimerspec setting = {{100, 0}, {time(NULL) - 250, 0}}, old;

@@ -81,7 +81,7 @@ pub fn main(
         let Some(name) = name else { return recover_all(cluster, trust, json).await };
         let survey = match accept_loss {
             true => cluster.survey_with_record(name).await?,
-            false => cluster.survey(Scope::Service(name)).await?,
+            false => cluster.survey_to_judge(Scope::Service(name)).await?,
         };
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
         let health = fleet.health(service);
@@ -141,7 +141,7 @@ fn warning(trust: Trust) -> String {
 
 /// One service that can't go on keeps no other from it.
 async fn recover_all(cluster: &Cluster, trust: Option<Trust>, json: bool) -> Result<()> {
-    let survey = cluster.survey(Scope::All).await?;
+    let survey = cluster.survey_to_judge(Scope::All).await?;
     let mut holding = ServiceStatus::all(&survey.fleet);
     holding.retain(|it| it.state == State::Holding || it.state == State::Exited && it.backups.is_empty());
     if json {

@@ -48,7 +48,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, Arguments { name, selector, json }: Arguments) -> Result<()> {
     let (survey, description) = with_view(home, async |cluster| {
-        let survey = cluster.survey(name.map_or(Scope::All, Scope::Service)).await?;
+        let survey = cluster.survey_to_judge(name.map_or(Scope::All, Scope::Service)).await?;
         let description = match name {
             Some(name) => Some(cluster.describe(&survey.fleet, survey.service_to_show(name)?).await),
             None => None,

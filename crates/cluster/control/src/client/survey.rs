@@ -49,6 +49,17 @@ impl Survey {
         })
     }
 
+    /// The services whose primary has given no answer, though enough backups for a majority still follow it.
+    fn led_unseen(&self) -> Vec<(ServiceId, NodeId)> {
+        let unseen = |service: &Service| {
+            let followers = Vec::from_iter(self.fleet.health(service).followers());
+            let &(_, primary) = followers.first()?;
+            let is_led = service.placement.members.is_majority(followers.len() + 1);
+            (is_led && !self.fleet.reports.contains_key(&primary)).then_some((service.id, primary))
+        };
+        self.fleet.services.values().filter_map(unseen).collect()
+    }
+
     /// Takes over what a survey of one service has found.
     fn amend(&mut self, Fleet { services, reports, unconfirmed, .. }: Fleet) {
         self.fleet.unconfirmed.retain(|id| !services.contains_key(id));
@@ -141,6 +152,29 @@ impl Cluster {
             looks.into_iter().flatten().for_each(|newer| survey.amend(newer.fleet));
         }
         Ok(survey)
+    }
+
+    /// For telling an operator whether services serve. Backups soon give a dead primary up. One that they go on following
+    /// is only out of this command's reach, so its word in etcd counts.
+    pub async fn survey_to_judge(&self, scope: Scope) -> Result<Survey> {
+        let began = Instant::now();
+        loop {
+            let mut survey = self.survey(scope).await?;
+            let unseen = survey.led_unseen();
+            if unseen.is_empty() || survey.control_plane_trouble.is_some() {
+                return Ok(survey);
+            } else if began.elapsed() < ANSWER_TIMEOUT {
+                sleep(POLL).await;
+                continue;
+            }
+            let mut told = self.fleet(scope).await.map(|it| it.reports).unwrap_or_default();
+            for (service, primary) in unseen {
+                if let Some(report) = told.get_mut(&primary).and_then(|it| it.remove(&service)) {
+                    survey.fleet.reports.entry(primary).or_default().insert(service, report);
+                }
+            }
+            return Ok(survey);
+        }
     }
 
     /// For reading or changing a service's state. Two members that a recovery has left behind get no gateway to witness

@@ -78,7 +78,7 @@ fn timerfd_settime(
     old: UserPtr<TimerSpec>,
 ) -> Outcome {
     let new = cx.read(new)?;
-    require(flags & !TFD_SETTIME_FLAGS == 0, Errno::EINVAL)?;
+    require(flags & !(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET) == 0, Errno::EINVAL)?;
     let new = TimerSetting { value: new.value.to_duration()?, interval: new.interval.to_duration()? };
     let timer = timer(cx, fd)?;
     let before = timer.setting(cx);

@@ -123,6 +123,17 @@ fn an_update_that_has_begun_is_finished_by_a_primary_that_has_not_heard_of_it() 
 }
 
 #[test]
+fn a_service_whose_primary_only_the_operator_cannot_reach_is_not_said_to_hold() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    let primary = cluster.await_state("app", State::Protected).primary.unwrap();
+    cluster.lab.partition(&[Machine::Clients.into()], &[machine(primary).into()]).unwrap();
+    let status = cluster.status("app");
+    assert!(status.state != State::Holding && status.primary.is_some(), "{status:?}");
+    assert_eq!(cluster.ok("recover --all --json").trim(), "[]");
+}
+
+#[test]
 fn cp_and_update_reach_a_primary_that_missed_their_files() {
     let cluster = three_nodes();
     cluster.ok("run app -- sleep 600");
