@@ -1,66 +1,51 @@
 //! Keeps a request that the program has aborted ahead of the one that replaces it.
 //!
 //! An aborted request is still delivered if that can be done at once (`connection/last_words.rs`), since the program
-//! may only have written and left. But it may have given up, and write something newer on another connection, which can
-//! find a gateway sooner. So a new connection's SYN, and what is written on an open one, wait until the requests that
-//! were aborted before them are acknowledged or taken back. They don't wait for later ones, which might never end.
+//! may only have written and left. But it may have given up, and write something newer on a new connection, which can
+//! find a gateway sooner. So that connection's SYN waits until the earlier one is acknowledged or taken back.
+//!
+//! A write on a pooled connection can't wait so: it would time out in its turn, and be passed by the next. It takes the
+//! aborted requests back, which have then had their one try.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 
 use crate::SocketId;
 
-/// An abort's place in the order of all. Those that a stack is loaded with come first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Abort(u64);
-
-impl Abort {
-    pub const BEFORE_LOADING: Self = Self(0);
-}
-
+/// Each by its peer. Sockets are numbered in the order of their making, so a loaded stack finds the same order.
 #[derive(Default)]
 pub(crate) struct AbortedCalls {
-    latest: Abort,
-    /// Each by its peer.
-    aborted: BTreeMap<(SocketAddr, SocketId), Abort>,
+    aborted: BTreeSet<(SocketAddr, SocketId)>,
     waiting: BTreeSet<(SocketAddr, SocketId)>,
-}
-
-fn calls_to(peer: SocketAddr) -> RangeInclusive<(SocketAddr, SocketId)> {
-    (peer, SocketId(0))..=(peer, SocketId(u64::MAX))
 }
 
 impl AbortedCalls {
     pub fn insert(&mut self, peer: SocketAddr, id: SocketId) {
-        self.aborted.entry((peer, id)).or_insert_with(|| {
-            self.latest.0 += 1;
-            self.latest
-        });
+        self.aborted.insert((peer, id));
     }
 
-    pub fn insert_loaded(&mut self, peer: SocketAddr, id: SocketId) {
-        self.aborted.insert((peer, id), Abort::BEFORE_LOADING);
+    pub fn is_empty(&self) -> bool {
+        self.aborted.is_empty()
     }
 
-    /// The last abort that something which is sent to `peer` now has to wait for.
-    pub fn ahead_of_newer(&self, peer: SocketAddr) -> Option<Abort> {
-        self.aborted.range(calls_to(peer)).next().map(|_| self.latest)
+    pub fn first(&self, peer: SocketAddr) -> Option<SocketId> {
+        self.aborted.range((peer, SocketId(0))..).next().filter(|it| it.0 == peer).map(|it| it.1)
     }
 
-    /// Whether a connection still waits for some abort up to that one. If so, [`remove`](Self::remove) will name it.
-    pub fn holds_back(&mut self, peer: SocketAddr, id: SocketId, last: Abort) -> bool {
-        let must_wait = self.aborted.range(calls_to(peer)).any(|(_, abort)| *abort <= last);
+    /// Whether this connection's SYN has to wait. If so, [`remove`](Self::remove) will name it.
+    pub fn holds_back(&mut self, peer: SocketAddr, id: SocketId) -> bool {
+        let must_wait = self.first(peer).is_some_and(|first| first < id);
         self.waiting.extend(must_wait.then_some((peer, id)));
         must_wait
     }
 
-    /// A connection has ended. Returns those that may need wait no longer.
+    /// A connection has ended. Returns those that need wait no longer.
     pub fn remove(&mut self, peer: SocketAddr, id: SocketId) -> Vec<SocketId> {
         self.waiting.remove(&(peer, id));
-        if self.aborted.remove(&(peer, id)).is_none() {
+        if !self.aborted.remove(&(peer, id)) {
             return Vec::new();
         }
-        self.waiting.extract_if(calls_to(peer), |_| true).map(|(_, id)| id).collect()
+        let free = (peer, SocketId(0))..(peer, self.first(peer).unwrap_or(SocketId(u64::MAX)));
+        self.waiting.extract_if(free, |_| true).map(|(_, id)| id).collect()
     }
 }

@@ -157,6 +157,7 @@ impl Stack {
         }
         let taken = bytes.len().min(self.send_room(id));
         if taken > 0 {
+            self.take_back_aborted_calls(now, id);
             self.drive(id, now, |stream, _| {
                 stream.write(&bytes[..taken]);
                 stream.unsaved.exchange.note_write(now);

@@ -122,11 +122,6 @@ impl Saved for Stack {
         }
         stack.unsaved.reserve(stack.saved.connections.len());
         stack.routes.reserve(stack.saved.connections.len());
-        for (&id, connection) in stack.saved.connections.iter() {
-            if stack.saved.sockets[id].has_aborted_call() {
-                stack.aborted_calls.insert_loaded(connection.route.peer, id);
-            }
-        }
         for id in stack.saved.sockets.keys().copied().collect::<Vec<_>>() {
             stack.index(id);
         }
@@ -270,10 +265,6 @@ impl Stack {
         let mut unsaved = Unsaved::new(id, connection, &self.saved.buffers);
         unsaved.history = self.saved.histories.get(&id).copied().unwrap_or(unsaved.history);
         unsaved.first_echo = self.saved.timestamps.get(&id).copied();
-        if self.saved.sockets[id].holds_port {
-            let last = self.aborted_calls.ahead_of_newer(connection.route.peer);
-            unsaved.barriers.extend(last.map(|abort| (connection.sent, abort)));
-        }
         self.unsaved.insert(id, unsaved);
         self.drive(id, now, |stream, _| stream.reconsider_window());
     }
@@ -345,11 +336,7 @@ impl Stack {
             news: Ready::empty(),
             ending: None,
         };
-        let end = stream.written();
         let result = act(&mut stream, &mut self.outbox);
-        if socket.holds_port {
-            stream.wait_for_aborted_calls(&mut self.aborted_calls, end);
-        }
         if stream.ending.is_none() && stream.owes_reset() {
             stream.wind_up();
         }
@@ -374,7 +361,9 @@ impl Stack {
             _ => None,
         };
         let deadline = deadline.into_iter().chain(deferred_until).min();
-        let is_due = ending.is_none() && stream.has_output();
+        let is_held_back =
+            after.state == State::SynSent && self.aborted_calls.holds_back(after.route.peer, id);
+        let is_due = ending.is_none() && stream.has_output() && !is_held_back;
         if std::mem::replace(&mut stream.unsaved.is_due, is_due) != is_due {
             let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
             if is_due {
@@ -417,6 +406,18 @@ impl Stack {
             self.wake_writers();
         }
         Some(result)
+    }
+
+    /// Precedes a write. See [`AbortedCalls`].
+    pub(crate) fn take_back_aborted_calls(&mut self, now: Moment, id: SocketId) {
+        if self.aborted_calls.is_empty() {
+            return;
+        }
+        let pooled = self.saved.connections.get(&id).filter(|it| it.has_been_used());
+        let Some(peer) = pooled.map(|it| it.route.peer) else { return };
+        while let Some(aborted) = self.aborted_calls.first(peer) {
+            self.drive(aborted, now, |stream, _| stream.abort(Error::ConnectionAborted));
+        }
     }
 
     /// Their buffers have grown again, and a peer that isn't reading yet sends no ACK that would say so.

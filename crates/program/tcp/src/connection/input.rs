@@ -138,7 +138,7 @@ impl Stream<'_> {
         }
     }
 
-    pub(super) fn input_ack(&mut self, ack: i64, segment: &Segment) {
+    fn input_ack(&mut self, ack: i64, segment: &Segment) {
         let fin_acknowledged = self.connection.state.is_finishing() && ack > self.written();
         let may_send_more = !self.owes_reset() || self.finishes_answer();
         let connection = &mut self.connection;

@@ -77,10 +77,11 @@ impl Stream<'_> {
 
     /// At the close. A program that has waited out a timeout, and sets no time to linger, has given up what it wrote.
     pub fn close_abruptly(&mut self) {
+        let has_sent_all = self.let_rest_follow() || self.next_new().is_none();
         // A repeat is tried through other gateways until a reset follows it.
         let retries = &self.unsaved.retries;
         // Nothing is repeated while output is held, but the program's own timeout runs on.
-        let has_waited = self.next_new().is_none() && self.now >= self.connection.last_active + LEAST_TIMEOUT;
+        let has_waited = has_sent_all && self.now >= self.connection.last_active + LEAST_TIMEOUT;
         let is_given_up =
             if self.is_taken_back() { retries.has_repeated() || has_waited } else { retries.is_overdue() };
         // Linux too would drop the rest of a request that its server has stopped taking, or that doesn't get there.
@@ -130,14 +131,7 @@ impl Stream<'_> {
 
     /// For what was taken back, only the ACK of everything matters. News of a gap, or of more room, must bring nothing out.
     pub(super) fn input_after_abort(&mut self, segment: &Segment) {
-        if segment.ack != Some(self.connection.next_seq()) {
-            return;
-        }
-        // The rest has waited only for this.
-        if self.awaits_first_ack() {
-            self.input_ack(self.connection.sent, segment);
-        }
-        if self.next_new().is_none() && self.ending.is_none() {
+        if segment.ack == Some(self.connection.next_seq()) && self.next_new().is_none() {
             self.give_up_beyond(self.connection.sent);
             self.abort(Error::ConnectionAborted);
         }

@@ -32,7 +32,6 @@ use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
-use crate::aborted_calls::Abort;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment, TIMESTAMPS, Timestamps};
 use crate::socket::Socket;
@@ -60,7 +59,7 @@ pub(crate) struct Connection {
 
     isn: u32,
     acked: i64,
-    pub sent: i64,
+    sent: i64,
     /// The end of the peer's window. It never moves back, so old ACKs can't close it.
     peer_edge: i64,
     largest_peer_window: i64,
@@ -157,6 +156,11 @@ impl Connection {
     /// Whether bytes have come since our last ACK.
     pub fn has_unannounced(&self) -> bool {
         self.announced < self.received
+    }
+
+    /// Whether the peer has acknowledged any of our bytes.
+    pub fn has_been_used(&self) -> bool {
+        self.acked > 1
     }
 
     /// Without the SYN and the FIN.
@@ -263,8 +267,6 @@ pub(crate) struct Unsaved {
     pub exchange: crate::timing::Exchange,
     /// If it has timestamps, or offers them: what it echoes until its handshake is surely over.
     pub first_echo: Option<u32>,
-    /// Nothing is sent from each of these offsets on, until all calls up to that abort have ended.
-    pub barriers: Vec<(i64, Abort)>,
 }
 
 impl Unsaved {
@@ -294,7 +296,6 @@ impl Unsaved {
             asked_at: None,
             exchange: Default::default(),
             first_echo: None,
-            barriers: Vec::new(),
         }
     }
 
@@ -400,7 +401,7 @@ impl Stream<'_> {
     }
 
     /// The offset after the last byte written, which is where a FIN goes.
-    pub fn written(&self) -> i64 {
+    fn written(&self) -> i64 {
         self.connection.buffer_start() + self.buffers.outgoing(self.id).len() as i64
     }
 }

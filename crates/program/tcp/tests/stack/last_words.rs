@@ -453,29 +453,22 @@ fn a_request_that_is_stuck_when_its_call_is_closed_with_input_unread_is_taken_ba
 }
 
 #[test]
-fn what_is_written_on_an_open_call_waits_for_the_requests_that_were_aborted_before_it() {
-    for (is_acknowledged, fails_over) in [(true, false), (false, false), (true, true), (false, true)] {
+fn a_write_on_a_pooled_call_takes_an_aborted_request_back_and_waits_for_nothing() {
+    for is_pooled in [true, false] {
         let mut script = Script::listening();
         // The script plays the server of the last.
-        let [pooled, later, old] = [5001, 5003, 5002].map(|port| called_from(&mut script, port));
+        let [old, other] = [5001, 5002].map(|port| called_from(&mut script, port));
+        if is_pooled {
+            script.write(other, 1);
+            script.expect(&[". 1:2 ack 1"]);
+            script.inject(". 1 ack 2");
+        }
         script.write(old, 3);
         abort(&mut script, old);
-        script.write(pooled, 5);
-        assert_eq!(lengths_by_port(&mut script), [(5002, 3)]);
-        if fails_over {
-            script.take_over();
-            assert_eq!(lengths_by_port(&mut script), [(5002, 3)]);
-        }
-        script.wait_ms(500);
-        script.write(later, 4);
-        abort(&mut script, later);
-        assert_eq!(lengths_by_port(&mut script), [(5003, 4)]);
-        if is_acknowledged {
-            script.inject(". 1 ack 4")
-        } else {
-            script.wait_ms(500)
-        }
-        assert_eq!(lengths_by_port(&mut script), [(5001, 5)]);
+        script.write(other, 5);
+        assert_eq!(lengths_by_port(&mut script), [(5001, 3), (5002, 5)]);
+        script.take_over();
+        assert_eq!(lengths_by_port(&mut script).contains(&(5001, 3)), !is_pooled);
     }
 }
 
@@ -503,13 +496,22 @@ fn nothing_goes_ahead_of_a_calls_first_byte_until_the_server_has_shown_that_it_h
 }
 
 #[test]
-fn the_rest_of_an_aborted_request_follows_once_its_first_segment_is_acknowledged() {
-    let (mut script, id) = called();
-    script.write(id, 2500);
-    abort(&mut script, id);
-    script.expect(&[". 1:1001 ack 1"]);
-    script.inject(". 1 ack 1001");
-    script.expect(&[". 1001:2001 ack 1", ". 2001:2501 ack 1"]);
-    script.inject(". 1 ack 2501");
-    script.expect(&["R. 2501 ack 1"]);
+fn the_rest_of_an_aborted_call_waits_for_no_ack_and_cannot_pass_for_its_start() {
+    let rests =
+        [(1000, [". 1001:2001 ack 1", ". 2001:2501 ack 1"]), (1, [". 1:1001 ack 1", ". 1001:1502 ack 1"])];
+    for ((first, rest), waited_ms) in rests.into_iter().flat_map(|it| [(it, 0), (it, 120)]) {
+        let (mut script, id) = called();
+        script.write(id, first);
+        assert_eq!(script.cut().len(), 1);
+        script.write(id, 1500);
+        script.wait_ms(waited_ms);
+        abort(&mut script, id);
+        let sent = script.cut();
+        assert_eq!(sent[..2], rest);
+        assert_eq!(
+            sent.len(),
+            if waited_ms == 0 { 2 } else { 3 },
+            "only one that was given up is reset at once"
+        );
+    }
 }
