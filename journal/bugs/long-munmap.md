@@ -8,9 +8,10 @@ Area: The kernel and memory
   - Neighbours are zeroed together, so whole granules go without a copy.
   - `munmap`, `madvise` and `mprotect` pause after 256 areas or 256 MB. `mmap`, `mremap` and `brk` first make way in such steps, and hold the process's other threads back meanwhile.
     Unmapping pauses only from state version 5 on, since a kernel of 0.4 would begin the range again, and could unmap what another thread had mapped there since.
+  - A `fork` copies a map of over 2,048 areas in steps, and `exit` and `execve` leave one to be dropped in steps. Until then its records belong to no space.
   - The supervisor serves a request in slices of 10 ms, with its replica's other work in between. The rule on time is gone. A request may still have only 1 MB before its last message, as an honest kernel's does.
   - After a log's overrun, unmapping and charging looked at every page of each mapping: 16 million for a sparse heap. They now look at those that a scan finds, or that have memory.
   - Hot pages count towards no epoch's size, and had only a bound for each process. All together now have one of 64 MB.
-- **Tests.** The sandbox's `multiplying::epochs_are_cut_while_one_call_changes_many_areas`; `many_areas.c`; `a_request_of_much_honest_work_is_served_in_slices` and `the_hot_pages_of_many_spaces_have_one_bound`, in `sandbox`.
+- **Tests.** The sandbox's `multiplying::epochs_are_cut_*`; `many_areas.c`; `a_request_of_much_honest_work_is_served_in_slices` and `the_hot_pages_of_many_spaces_have_one_bound`, in `sandbox`.
 - **Cost.** A kernel that the program has taken over can now keep its own replica busy for longer. The replica answers its peers meanwhile.
 - **In vain.** Charging after an overrun first used a scan too. A scan protects what it finds, which is only safe while no thread runs.

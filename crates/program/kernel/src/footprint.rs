@@ -53,7 +53,9 @@ impl Kernel {
     }
 
     fn counted_object_bytes(&self) -> u64 {
-        self.footprint() + self.fs.tree.full_footprint() + self.net.open_sockets_footprint()
+        self.footprint() - self.memory.freed_bytes()
+            + self.fs.tree.full_footprint()
+            + self.net.open_sockets_footprint()
     }
 }
 

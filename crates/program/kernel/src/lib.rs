@@ -120,6 +120,7 @@ impl Kernel {
             .chain(self.net.stack.next_deadline())
             .chain(self.sessions_deadline())
             .chain(self.memory.aio.polls.has_due().then_some(Moment(0)))
+            .chain(self.memory.next_drop())
             .min()
     }
 
@@ -130,6 +131,9 @@ impl Kernel {
         self.advance_sessions(now);
         self.with_stack(|stack| stack.advance(now));
         self.complete_due_polls(host);
+        if self.memory.next_drop().is_some_and(|due| due <= now) {
+            self.memory.drop_loose_areas(now);
+        }
     }
 
     /// A number that the service has never used, for any kind of id.

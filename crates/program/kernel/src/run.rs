@@ -330,6 +330,7 @@ impl Call<'_> {
     pub fn let_go(&mut self) {
         fs::release_claim(self);
         self.end_replacing();
+        self.kernel.memory.abandon_draft(self.tid);
         self.kernel.end_terminal_write(self.tid);
         self.release_kept_files();
         self.kernel.system_v.semaphores.wanted.remove(&self.tid);

@@ -12,6 +12,7 @@ use state::{Kind, RecordSource};
 use crate::counter::Counter;
 use crate::embedded::run_for;
 use crate::hangs::HangGuard;
+use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
 
 /// As `multiplying.c` calls them, with how many it makes, and how many it may.
 const THINGS: [(&str, u64, u64); 15] = [
@@ -46,9 +47,18 @@ pub fn all() -> Vec<Trial> {
     });
     let others = crate::trials![
         epochs_are_cut_while_one_call_changes_many_areas,
+        epochs_are_cut_while_many_areas_are_inherited_and_dropped,
         forks_end_when_their_tables_reach_the_limit,
     ];
-    churns.into_iter().chain(others).collect()
+    let program = compile(&folder("sandbox/long_maps.c"));
+    let forks = cases_of(&program).into_iter().map(|case| {
+        let mut command = sandbox_with(&["--restore-every", "50ms"], &program);
+        command.arg(&case);
+        crate::trial(module_path!(), &case, move || {
+            _ = Running::start(&mut command).finish().expect_success()
+        })
+    });
+    churns.into_iter().chain(others).chain(forks).collect()
 }
 
 struct Program {
@@ -130,6 +140,27 @@ fn epochs_are_cut_while_one_call_changes_many_areas() {
         program.carry_out("m");
         assert_eq!(program.answer_to(b'f', |image| _ = counts.insert(image.records(AREAS).count())), ".");
         assert!(counts.range(1000..19_000).next().is_some(), "{thing}: only {counts:?} areas were seen");
+    }
+}
+
+fn epochs_are_cut_while_many_areas_are_inherited_and_dropped() {
+    let mut program = Program::start("guarded_stacks", 20_000, 1 << 30);
+    program.carry_out("m");
+    let own = program.counter.backup.records(AREAS).count();
+    for order in *b"ce" {
+        let mut counts = Vec::new();
+        assert_eq!(program.answer_to(order, |image| counts.push(image.records(AREAS).count())), ".");
+        program.counter = program.counter.fail_over();
+        let mut guard = HangGuard::new();
+        while counts.last() > Some(&own) {
+            guard.check().unwrap();
+            run_for(&mut program.counter.sandbox, Duration::from_millis(1)).unwrap();
+            program.counter.commit();
+            counts.push(program.counter.backup.records(AREAS).count());
+        }
+        let is_partial = |count: usize| (own + 1000..2 * own - 1000).contains(&count);
+        let steps = || counts.windows(2).filter(|pair| is_partial(pair[1]));
+        assert!(steps().any(|it| it[0] < it[1]) && steps().any(|it| it[0] > it[1]), "{counts:?}");
     }
 }
 

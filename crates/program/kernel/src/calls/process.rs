@@ -80,7 +80,7 @@ fn clone(
 fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
     let mut arguments = CloneArguments::default();
     // A child that shares the caller's memory may have overwritten them by now.
-    if !cx.progress.resumed {
+    if cx.progress.note == 0 {
         require(size >= CLONE_ARGS_SIZE_VER0 as usize, Errno::EINVAL)?;
         require(size <= abi::PAGE_SIZE as usize, Errno::E2BIG)?;
         cx.guest().read(from, &mut arguments.as_mut_bytes()[..size.min(size_of::<CloneArguments>())])?;
@@ -95,7 +95,7 @@ fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
 }
 
 fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
-    if cx.progress.resumed {
+    if cx.progress.note != 0 {
         return await_departure(cx, Pid(cx.progress.note as i32));
     }
     // Whoever has killed the caller's group, or the whole program, would miss the child.
@@ -118,6 +118,10 @@ fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
         !how.has(NAMESPACES) && (!how.has(CLONE_SETTLS) || how.thread_pointer < USER_TOP.0),
         Errno::EPERM,
     )?;
+    if !how.has(CLONE_VM) {
+        cx.check_room_for(&how)?;
+        cx.draft_space()?;
+    }
     if how.has(CLONE_PIDFD) {
         cx.free_descriptor(Fd(0))?;
         cx.write(arguments.pidfd.cast(), &-1)?;

@@ -10,6 +10,7 @@ mod edit;
 mod gaps;
 mod growth;
 mod guest;
+mod loose;
 mod marks;
 mod overcommit;
 mod remap;
@@ -22,7 +23,7 @@ use std::ops::Range;
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
 use linux_raw_sys::general::S_IFREG;
 use serde::{Deserialize, Serialize};
-use state::{ContentHash, ObjectId, Table};
+use state::{ContentHash, Moment, ObjectId, Table};
 
 pub(crate) use self::edit::{Placement, page_range};
 pub(crate) use self::guest::Guest;
@@ -172,9 +173,12 @@ state::saved! {
         pub aio: aio::Contexts,
         pub marks: marks::Marks,
         replacers: Table<crate::Tid, SpaceId, 51>,
+        loose: Table<SpaceId, loose::Loose, 139>,
     }
     derived {
         gaps: gaps::Gaps,
+        /// Of loose areas.
+        next_drop: Moment,
     }
 }
 

@@ -2,11 +2,8 @@
 
 use abi::{GuestAddr, USER_TOP, i386};
 
-use super::{Area, Memory, OnFork, Space, SpaceId};
+use super::{Area, OnFork, Space, SpaceId};
 use crate::call::Call;
-
-/// Bounds the areas of all spaces together, since each fork copies a map.
-const MAX_AREAS_IN_ALL: usize = 1 << 20;
 
 impl Space {
     /// Where the addresses of a 32-bit program end that has asked for three gigabytes.
@@ -28,12 +25,6 @@ impl Space {
     }
 }
 
-impl Memory {
-    pub fn has_room_to_fork(&self) -> bool {
-        self.areas.len() < MAX_AREAS_IN_ALL
-    }
-}
-
 impl Call<'_> {
     /// An empty space with one user.
     pub fn create_space(&mut self) -> SpaceId {
@@ -48,23 +39,25 @@ impl Call<'_> {
             self.kernel.memory.spaces[self.space].users += 1;
             return self.space;
         }
-        let copy = SpaceId(self.kernel.fresh_id());
+        let copy = self.space_for_a_child();
         self.host.clone_object(self.space.object(), copy.object());
-        let space =
-            Space { users: 1, areas: 0, mapped_bytes: 0, ..self.kernel.memory.spaces[self.space].clone() };
-        space.executable.inspect(|&file| self.retain_file(file));
-        self.kernel.memory.spaces.insert(copy, space);
-
-        let areas: Vec<Area> = self.kernel.memory.areas_from(self.space, GuestAddr(0)).copied().collect();
-        for area in areas {
-            if area.on_fork != OnFork::Keep {
-                self.host.zero_object(copy.object(), area.start.0..area.end.0);
-            }
-            if area.on_fork != OnFork::Omit {
-                self.kernel.memory.marks.inherit(self.space, copy, &area);
-                self.add_area(copy, area);
-            }
+        let mut areas: Vec<Area> = self.kernel.memory.areas_from(self.space, GuestAddr(0)).copied().collect();
+        for area in areas.iter().filter(|area| area.on_fork != OnFork::Keep) {
+            self.host.zero_object(copy.object(), area.start.0..area.end.0);
         }
+        areas.retain(|area| area.on_fork != OnFork::Omit);
+        let space = Space {
+            users: 1,
+            areas: areas.len() as u32,
+            mapped_bytes: areas.iter().map(Area::len).sum(),
+            ..self.kernel.memory.spaces[self.space].clone()
+        };
+        let files = areas.iter().filter_map(|area| Some(area.view?.file)).chain(space.executable);
+        files.for_each(|file| self.retain_file(file));
+        let memory = &mut self.kernel.memory;
+        memory.spaces.insert(copy, space);
+        areas.iter().for_each(|area| memory.marks.inherit(self.space, copy, area));
+        memory.finish_draft(copy, &areas);
         copy
     }
 
@@ -80,10 +73,10 @@ impl Call<'_> {
         self.kernel.tasks.segments.forget_space(space);
         self.host.drop_space(space);
         self.host.drop_object(space.object());
-        let executable = self.kernel.memory.spaces.remove(&space).and_then(|space| space.executable);
-        let areas = self.kernel.memory.areas.remove_range((space, 0)..=(space, u64::MAX));
-        for file in areas.iter().filter_map(|(_, area)| Some(area.view?.file)).chain(executable) {
-            self.release_file(file);
-        }
+        let ended = self.kernel.memory.spaces.remove(&space).expect("it was just used");
+        let areas = self.kernel.memory.areas_from(space, GuestAddr(0));
+        let files = Vec::from_iter(areas.filter_map(|area| Some(area.view?.file)).chain(ended.executable));
+        self.drop_areas(space, ended.areas);
+        files.into_iter().for_each(|file| self.release_file(file));
     }
 }

@@ -60,7 +60,7 @@ impl Call<'_> {
             cx.unmap(step);
             Ok(())
         };
-        match self.may_pause_unmapping() {
+        match self.may_change_maps_in_steps() {
             true => self.in_steps(range, |_, _| false, unmap),
             false => Ok(unmap(self, range).map(|()| 0)?),
         }
@@ -70,7 +70,7 @@ impl Call<'_> {
     /// is left. The space's other threads are [held back](super::replacing) meanwhile, so they see a single change.
     pub fn make_way(&mut self, range: &Range<GuestAddr>) -> Outcome<()> {
         let step = self.step_of(range, range.start);
-        if step.end == range.end || !self.may_pause_unmapping() {
+        if step.end == range.end || !self.may_change_maps_in_steps() {
             return Ok(());
         }
         self.unmap(&step);
@@ -79,7 +79,7 @@ impl Call<'_> {
     }
 
     /// A kernel of release 0.4 would go on wrongly with such a call.
-    fn may_pause_unmapping(&self) -> bool {
+    pub(super) fn may_change_maps_in_steps(&self) -> bool {
         self.host.state_version() > state::StateVersion(4)
     }
 }

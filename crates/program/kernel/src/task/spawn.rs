@@ -170,7 +170,7 @@ impl Call<'_> {
         Ok(tid)
     }
 
-    fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
+    pub fn check_room_for(&self, how: &Spawn) -> Result<(), Errno> {
         let tasks = &self.kernel.tasks;
         require((tasks.threads.len() as u64) < self.kernel.sysctl(Sysctl::MostThreads), Errno::EAGAIN)?;
         self.require_memory(Errno::ENOMEM)?;
@@ -189,7 +189,7 @@ impl Call<'_> {
             how.has(CLONE_FILES) || self.kernel.files.descriptors.capacity() < MAX_DESCRIPTORS / 2,
             Errno::ENOMEM,
         )?;
-        require(how.has(CLONE_VM) || self.kernel.memory.has_room_to_fork(), Errno::ENOMEM)
+        require(how.has(CLONE_VM) || self.kernel.memory.has_room_to_fork(self.tid), Errno::ENOMEM)
     }
 
     fn copy_process(&mut self, pid: Pid, how: &Spawn) -> Pid {
