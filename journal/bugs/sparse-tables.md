@@ -10,9 +10,9 @@ Area: The kernel and memory
   - An export sends a shared table or piece as one item, and an import shares it. By frames alone, a copy had a whole table for each worker whose parent had rewritten some pages. The format is the same.
   - The image counts its tables exactly. The limit counts the larger of pages and tables, so forks fail near it as other objects do. One that takes the tables past it has its process killed.
   - The bound on host mappings in all follows from the limit, since each may take a page of page tables. It was 512,000 for any limit, which is over 2 GB.
-- **Tests.** `costs::the_tables_of_sparse_pages_*` and `costs::workers_have_small_tables_*`, in `image`; the sandbox's `multiplying::forks_end_when_their_tables_reach_the_limit`.
+  - The page tables that processes fill in wide mappings had no bound: 2 MB for each GB in each. They are counted from the fault logs, and past the limit and 256 MB the fullest process loses its mappings.
+- **Tests.** `costs::the_tables_of_sparse_pages_*` and `costs::workers_have_small_tables_*`, in `image`; the sandbox's `multiplying::forks_end_*` and `multiplying::the_page_tables_*`.
 - **Runs.** With 80,000 lone pages, or 312 MB, a backup has 469 MB of heap and page tables beside them. The server fills its 400 MB, with a longest wait of 0.3 s.
 - **Cost.** A patched page touches one more line of the cache, which is fetched ahead.
 - **Not chosen.** Adding the tables to the pages. The same server would then have been killed at 73% of its limit, and every forking server would have had less room than before.
   Giving sparse granules no home would save their page tables, but a heap's first pages would then lie apart from the rest, and each mapping would have to copy them.
-- **Not mended.** The page tables that a process fills in a wide mapping are not counted, and have no bound but the number of processes.

@@ -105,6 +105,20 @@ static void make_idle_children_of_a_sparse_heap(void) {
     }
 }
 
+/* Each reads one page in every granule of a heap that all share. */
+static void make_readers(void) {
+    enum { GRANULES = 2000 };
+    int has_read[2];
+    pool = mmap(0, (long)GRANULES * GRANULE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    CHECK(pipe(has_read) == 0);
+    EACH(i) {
+        CHECK((made[i] = fork()) >= 0);
+        for (long granule = 0; !made[i] && granule < GRANULES; granule++) CHECK(pool[granule * GRANULE] == 0);
+        if (!made[i]) CHECK(write(has_read[1], "", 1) == 1 && pause());
+        CHECK(read(has_read[0], name, 1) == 1);
+    }
+}
+
 static pthread_barrier_t end;
 static void *await_end(void *nothing) { return pthread_barrier_wait(&end), nothing; }
 static void make_threads(void) {
@@ -125,12 +139,19 @@ static void free_threads(void) {
 static void make_descriptors(void) { EACH(i) CHECK((made[i] = open("/dev/null", O_RDONLY)) >= 0); }
 static void free_descriptors(void) { EACH(i) CHECK(close(made[i]) == 0); }
 
+/* Unix sockets, and both ends of connections that are gone as soon as they are closed. */
 static void make_sockets(void) {
+    struct sockaddr_in address = {AF_INET, htons(7000), {INADDR_ANY}, {0}};
+    struct linger reset = {1, 0};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(bind(listener, (void *)&address, sizeof address) == 0 && listen(listener, 1) == 0);
     EACH(i) {
-        struct sockaddr_in own = {AF_INET, htons(1024 + i % 60000), {htonl(INADDR_LOOPBACK + i / 60000)}, {0}};
-        CHECK((made[i] = socket(i % 2 ? AF_UNIX : AF_INET, SOCK_STREAM, 0)) >= 0);
-        CHECK(i % 2 || (bind(made[i], (void *)&own, sizeof own) == 0 && listen(made[i], 1) == 0));
+        CHECK((made[i] = i % 3 == 2 ? accept(listener, 0, 0) : socket(i % 3 ? AF_INET : AF_UNIX, SOCK_STREAM, 0)) >= 0);
+        address.sin_addr.s_addr = htonl(INADDR_LOOPBACK + i / 30000);
+        CHECK(i % 3 != 1 || connect(made[i], (void *)&address, sizeof address) == 0);
+        CHECK(setsockopt(made[i], SOL_SOCKET, SO_LINGER, &reset, sizeof reset) == 0);
     }
+    CHECK(close(listener) == 0);
 }
 
 static char *path(long i) { return sprintf(name, "/tmp/%ld-%0200ld", rounds, i), name; }
@@ -176,6 +197,7 @@ static const struct {
     {"opened_stacks", make_guarded_stacks, open_guarded_stacks},
     {"workers", make_workers, free_workers},
     {"idle_children", make_idle_children_of_a_sparse_heap, free_workers},
+    {"readers", make_readers, free_workers},
     {"threads", make_threads, free_threads},
     {"descriptors", make_descriptors, free_descriptors},
     {"sockets", make_sockets, free_descriptors},

@@ -27,10 +27,10 @@ const THINGS: [(&str, u64, u64); 15] = [
     ("threads", 200, 30_000),
     ("descriptors", 2000, 500_000),
     ("sockets", 4000, 200_000),
-    ("watched_and_locked_files", 2000, 200_000),
+    ("watched_and_locked_files", 2000, 65_000),
     ("timers", 1000, 100_000),
     ("queued_signals", 1000, 100_000),
-    ("message_queues", 2000, 32_000),
+    ("message_queues", 2000, 4000),
 ];
 const AREAS: Kind = Kind(18);
 const LONGEST_RECORD: usize = 256 << 10;
@@ -49,6 +49,7 @@ pub fn all() -> Vec<Trial> {
         epochs_are_cut_while_one_call_changes_many_areas,
         epochs_are_cut_while_many_areas_are_inherited_and_dropped,
         forks_end_when_their_tables_reach_the_limit,
+        the_page_tables_of_processes_that_share_a_heap_follow_from_the_limit,
     ];
     let program = compile(&folder("sandbox/long_maps.c"));
     let forks = cases_of(&program).into_iter().map(|case| {
@@ -175,4 +176,21 @@ fn forks_end_when_their_tables_reach_the_limit() {
             "{said}"
         );
     }
+}
+
+/// All together would take 480 MB.
+fn the_page_tables_of_processes_that_share_a_heap_follow_from_the_limit() {
+    let kilobytes_in = |child: &str| {
+        let status = std::fs::read_to_string(format!("/proc/{child}/status")).ok()?;
+        status.split_once("VmPTE:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    // Host processes are children of the thread that made the sandbox.
+    let on_its_own_thread = std::thread::spawn(move || {
+        let mut program = Program::start("readers", 60, 64 << 20);
+        program.carry_out("m");
+        let children = std::fs::read_to_string("/proc/thread-self/children").unwrap();
+        children.split_whitespace().filter_map(kilobytes_in).sum::<u64>() >> 10
+    });
+    let megabytes = on_its_own_thread.join().unwrap();
+    assert!(megabytes < 400 || !sandbox::can_track_without_traps().unwrap(), "{megabytes} MB");
 }

@@ -113,6 +113,7 @@ impl Memory {
         let Ok(process) = self.mappings.process_of(space) else { return Ok(()) };
         self.read_fault_logs(process);
         let Taken { mut suspects, has_lost_some, mut hot } = self.dirty.take_space(space);
+        self.count_page_tables(space, process, (!has_lost_some).then_some(&suspects));
         let (most_hot, is_writable) =
             (self.dirty.most_hot_pages(self.policy.tuning()), |page| self.mappings.is_writable(space, page));
         hot.begin_cut(&mut suspects, most_hot, self.policy.tuning(), is_writable);
@@ -163,6 +164,7 @@ impl Memory {
         };
         let mut suspects = Vec::from_iter(self.dirty.suspects_of(space).0.filter(is_there));
         suspects.sort_unstable();
+        self.count_page_tables(space, process, (!self.dirty.has_lost_some(space)).then_some(&suspects));
         self.protect(process, &suspects)?;
         suspects.extend(written);
         self.dirty.mark_dirty(self.mappings.writable_pages(space, suspects).map(|(_, page)| page));

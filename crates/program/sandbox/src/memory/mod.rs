@@ -4,8 +4,8 @@
 //! makes a *private copy* of each page that is written. What it may share with others is *live* pages, and so is what
 //! it writes much. It never writes the image: at a cut, the pages that it has written are compared with that.
 //!
-//! Five parts own the state, each with its invariants: `mappings`, `live`, `dirty`, `accounting` and `policy`. The other
-//! modules are the mechanism, which calls the host and keeps those parts in step:
+//! Six parts own the state, each with its invariants: `mappings`, `live`, `dirty`, `accounting`, `page_tables` and `policy`.
+//! The other modules are the mechanism, which calls the host and keeps those parts in step:
 //!
 //! | When | Modules |
 //! |---|---|
@@ -28,6 +28,7 @@ mod live_faults;
 mod mappings;
 mod moving;
 mod objects;
+mod page_tables;
 mod policy;
 mod private_faults;
 mod protecting;
@@ -56,6 +57,7 @@ pub(crate) use self::footprints::Footprint;
 use self::footprints::Survey;
 use self::live::{Live, granule_start};
 use self::mappings::{Cache, Kind, Mappings};
+use self::page_tables::PageTables;
 pub use self::policy::Copies;
 #[cfg(feature = "test-hooks")]
 pub use self::policy::hooks::draw_memory_plans;
@@ -74,6 +76,7 @@ pub(crate) struct Memory {
     blob_pages: BlobPages,
     dirty: DirtyTracker,
     accounting: Accounting,
+    page_tables: PageTables,
     policy: FaultPolicy,
     survey: Survey,
     /// About how much all cuts have compared.
@@ -108,6 +111,7 @@ impl Memory {
             blob_pages,
             dirty: DirtyTracker::new(),
             accounting: Accounting::new(page_limit),
+            page_tables: PageTables::default(),
             policy: FaultPolicy::new(),
             survey: Survey::default(),
             collected_bytes: 0,
@@ -180,6 +184,7 @@ impl Memory {
             return Err(Error::lie("it ended a process that is in use"));
         }
         self.mappings.take_cache(process);
+        self.page_tables.forget(process);
         Ok(self.platform.destroy_process(process)?)
     }
 

@@ -53,6 +53,9 @@ impl Memory {
         if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
             return Err(Error::lie("it unmapped part of a page"));
         }
+        if range == EVERYWHERE {
+            self.page_tables.forget(self.mappings.process_of(space)?);
+        }
         if !range.is_empty() && self.mappings.has_any(space, &range) {
             self.suspect_ahead_of_logs(space, &range, own_writes)?;
             self.platform.unmap(self.mappings.process_of(space)?, range.clone())?;
@@ -158,7 +161,7 @@ impl Memory {
         Usage { pages, shared_copies: self.image.assembled_bytes() }
     }
 
-    /// Keeps mappings, private copies, filled holes and live pages within their bounds. What is dropped faults in again.
+    /// Keeps mappings, their page tables, private copies, filled holes and live pages within their bounds. What is dropped faults in again.
     pub fn make_room(&mut self) -> Result<(), Error> {
         while let Some(space) =
             self.accounting.space_with_too_many_mappings(&self.mappings, self.policy.tuning())
@@ -169,6 +172,15 @@ impl Memory {
         {
             self.unmap_space(space)?;
             self.policy.note_eviction(now());
+        }
+
+        let allowed = self.accounting.page_limit().saturating_add(self.policy.tuning().allowance);
+        while let Some(process) = self.page_tables.fullest_beyond(allowed) {
+            match self.mappings.space_in(process) {
+                Some(space) => self.unmap_space(space)?,
+                None => self.drop_caches()?,
+            }
+            self.page_tables.forget(process);
         }
 
         for _ in 0..EMPTIED_AT_ONCE {

@@ -11,12 +11,12 @@
 
 use std::ops::Range;
 
-use image::{Layout, PAGE};
+use image::{GRANULE, Layout, PAGE};
 use kernel::SpaceId;
-use platform::{Access, PrivateMapping, Protected, Witness};
+use platform::{Access, PrivateMapping, ProcessId, Protected, Witness};
 use state::ObjectId;
 
-use super::live::{self, WideRun};
+use super::live::{self, WideRun, granule_start};
 use super::mappings::{HostMapping, PageName, intersection};
 use super::policy::Fault;
 use super::stretches::STRETCH;
@@ -55,6 +55,21 @@ impl Memory {
         let witness = self.witness()?;
         self.platform.enter_in(witness, run.to_enter.drain(..))?;
         Ok(Some(run))
+    }
+
+    /// For the rising addresses of a space's faults. If some were lost, it may have touched anything.
+    pub(super) fn count_page_tables(&mut self, space: SpaceId, process: ProcessId, faults: Option<&[u64]>) {
+        for Range { start, end } in self.mappings.wide_in(space).map(|mapping| mapping.range.clone()) {
+            let mut note = |address: u64| self.page_tables.note_touched(process, granule_start(address));
+            let Some(faults) = faults else {
+                (start..end).step_by(GRANULE as usize).for_each(note);
+                continue;
+            };
+            let [from, to] = [start, end].map(|edge| faults.partition_point(|it| *it < edge));
+            faults[from..to]
+                .chunk_by(|one, next| one / GRANULE == next / GRANULE)
+                .for_each(|near| note(near[0]));
+        }
     }
 
     /// Marks the pages as dirty that a process may have written unseen, among some bytes of a doubted stretch.
