@@ -13,5 +13,6 @@ Area: The kernel and memory
   - After a log's overrun, unmapping and charging looked at every page of each mapping: 16 million for a sparse heap. They now look at those that a scan finds, or that have memory.
   - Hot pages count towards no epoch's size, and had only a bound for each process. All together now have one of 64 MB.
 - **Tests.** The sandbox's `multiplying::epochs_are_cut_*`; `many_areas.c`; `a_request_of_much_honest_work_is_served_in_slices` and `the_hot_pages_of_many_spaces_have_one_bound`, in `sandbox`.
-- **Cost.** A kernel that the program has taken over can now keep its own replica busy for longer. The replica answers its peers meanwhile.
+- **Runs.** The pool is freed in 1.2 s on a loaded machine, with no failover. With 400,000 areas, the steps of `munmap` alone still left a cut waiting 2.7 s for a fork or an exit. With those in steps too, none waited a second.
+- **Cost.** A fork with over 2,048 areas takes longer, since epochs are cut in between. A kernel that the program has taken over can now keep its own replica busy for longer. The replica answers its peers meanwhile.
 - **In vain.** Charging after an overrun first used a scan too. A scan protects what it finds, which is only safe while no thread runs.
