@@ -72,7 +72,9 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 
 - [A removed service kept the address of a live one](address-of-a-removed-service.md)
 - [`run` can pick the address of a service that the control plane has not heard of](address-of-an-unheard-service.md)
+- [After etcd was lost, `secret set` reached no service and succeeded](all-services-without-etcd.md)
 - [`apply` deleted a service that was being imported, or had been since it looked](apply-deletes-an-import.md)
+- [`apply` restarted services, and then refused its file](apply-refuses-late.md)
 - [`apply` restarted services whose files only had new times](apply-restarts-for-times.md)
 - [One backup with a clock that was ahead hid all later ones from `restore --at`](backup-from-the-future.md)
 - [A backup that was taken during a restart restored a service that stayed down](backup-of-a-dying-program.md)
@@ -86,6 +88,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A failover during `cp` left an earlier copy half old and half new](copy-out-by-half.md)
 - [`cp` out of a service put a regular file in the place of a device](copy-replaces-a-device.md)
 - [`cp` replaced the link to the program's data](copy-replaces-a-link.md)
+- [`cp` out of a service without a majority gave old files, and succeeded](copy-without-a-majority.md)
 - [A canary that had crashed passed a release that exits with 0](crashed-canary-passes.md)
 - [A daemon that `exec` had started again was ended while it served](daemon-started-by-exec.md)
 - [A hung program was never restarted while a thread retried a dead address](dead-peer-shields-a-hang.md)
@@ -122,6 +125,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A `run` or `import` whose first node failed never finished](import-cut-short.md)
 - [`reclaim --keep` said "is kept", and then deleted the service](keep-finishes-a-removal.md)
 - [`backup --keep` deleted the only good backups](keep-prunes-the-good-backups.md)
+- [A rollout killed every program before it had saved, and succeeded](killed-stop-succeeds.md)
 - [What an `exec` had left running kept a dead service `protected`](leftover-of-an-exec.md)
 - [A long `--connect-to` ended replicas, and made writes that etcd refused](long-connect-to.md)
 - [For seconds after etcd was wiped, a service passed for removed](lost-service-passes-for-removed.md)
@@ -148,6 +152,8 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`reclaim` forgot a removal that was under way](reclaim-forgets-removal.md)
 - [A command that waited through a recovery said that its service had been removed](recovery-taken-for-a-removal.md)
 - [`etcd --rejoin` did nothing once the unit had tried to start](rejoin-after-a-refused-start.md)
+- [A reload replaced tables, code and files that were being written](reload-guesses-files.md)
+- [A reload killed Redis, which has a thread that blocks all signals](reload-signal-kills-threads.md)
 - [`rm` cut a program's last work short if its service held or failed over](removal-by-the-clock.md)
 - [`rm` said "is removed" of a service that etcd had only lost](removal-without-a-tombstone.md)
 - [Commands went to a removed service that had the same name](removed-namesake.md)
@@ -168,6 +174,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A gateway that heard nothing of a move dropped the route when the old record was removed](route-after-a-blind-removal.md)
 - [`run` and `import` deleted services that had served](run-deletes-served.md)
 - [A stop killed a server whose start script ran in the background](script-in-the-background.md)
+- [A secret stayed behind when a link moved](secret-behind-a-link.md)
 - [A stop killed a server behind a start script, with no grace](server-behind-a-script.md)
 - [`update --replicas` waited in silence](silent-resizing.md)
 - [`rebuild_rate = 150` was 150 bytes a second](size-without-a-unit.md)
@@ -182,14 +189,17 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A restart across a failover killed the program with no SIGTERM](stop-forgotten-in-a-failover.md)
 - [Replicas and daemons that had no place stayed](strays.md)
 - [One machine's pruning spoiled the backup that another was making](sweep-without-shared-locks.md)
+- [`cp` and a link beneath `--keep` put new tables under an old log, and a proposed `--keep` froze code](tables-beyond-the-rule.md)
 - [A stop during a restart for health sent a second signal](told-to-stop-twice.md)
 - [A node that returned after a recovery and a `reclaim` deleted the newest copy](tombstone-names-no-copy.md)
 - [A service that was too large to load could not be given more memory](too-large-to-load.md)
 - [An undo let a repeated `apply` past its failed canary](undo-forgets-a-verdict.md)
 - [`update --undo` after a new `--reserve` undid the update before that](undo-of-a-reserve.md)
 - [A rollout's own undo deleted a database](undo-overwrites-data.md)
+- [What was undone or refused came back by `apply`, `--undo` or a new service](undone-change-returns.md)
 - [A test of drains waited for a balance that is not promised](uneven-after-a-stumble.md)
 - [A wrong port passed a rollout, if the right one was high or for UDP](unwatched-ports.md)
+- [A wrong secret ended a whole unhealthy fleet, and the command succeeded](unwatched-reload.md)
 - [An update left out a file in `/etc`](update-beside-settings.md)
 - [An interrupted `update` was carried out by half](update-by-half.md)
 - [`update` failed with "the service has just changed" when etcd had only paused](update-during-a-hiccup.md)

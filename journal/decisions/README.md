@@ -111,6 +111,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Moving by what clients feel](moving-by-waits.md)
 - [A machine moves in as it is](moving-in.md)
 - [The operator names what a release owns](named-releases.md)
+- [The operator names what a program reloads](named-reloads.md)
 - [Numbered releases, and one place for old formats](numbered-releases.md)
 - [Watching a fleet without writing to etcd](observation.md)
 - [One tree for each service](one-tree.md)

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use control::api::Course;
 use control::client::{Cluster, Launch};
 use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use control::home::Home;
@@ -122,16 +123,36 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             pace,
             grace,
             allows_restart: allow_restart,
+            course: Course::Forward,
             blobs: &blobs,
         };
+        let place_of = |name: &str| {
+            entries.iter().find(|it| it.options.name.as_str() == name).map(|it| it.place.clone())
+        };
+        // A refusal that is about one service begins with its name.
+        let with_place =
+            |refusal: anyhow::Error| match refusal.to_string().split(' ').next().and_then(place_of) {
+                Some(place) => refusal.context(place),
+                None => refusal,
+            };
         if dry_run {
             show(cluster, fleet, plan, &arguments, &blobs).await?;
-            return rollout.rehearse().await;
-        } else if !allow_restart {
-            require_no_restart(fleet, outdated, "--dry-run shows why, and ")?;
+        } else {
+            if !allow_restart {
+                require_no_restart(fleet, outdated, "--dry-run shows why, and ", &blobs)?;
+            }
+            await_discarding(cluster, abandoned).await?;
+        }
+        // With no update before it, their admission itself is the first change.
+        let is_free = |it: &&Launch| !dry_run || abandoned.iter().all(|(_, service)| service.name != it.name);
+        let tried = Vec::from_iter(launches.iter().filter(is_free));
+        if !tried.is_empty() && (dry_run || !outdated.is_empty()) {
+            cluster.try_launch(&tried).await.map_err(with_place)?;
         }
         rollout.rehearse().await?;
-        remove_abandoned(cluster, abandoned).await?;
+        if dry_run {
+            return Ok(());
+        }
         rollout.run(", and none started").await?;
         let progress = progress_bar("starting".to_owned(), launches.len() as u64);
         let mut failures = Vec::new();
@@ -140,16 +161,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             progress.inc(1);
             failures.extend(outcome.err().map(|error| (name, error)));
         });
-        let place_of = |name: &str| {
-            entries.iter().find(|it| it.options.name.as_str() == name).map(|it| it.place.clone())
-        };
-        launched.await.map_err(|refusal| {
-            // A refusal that is about one service begins with its name.
-            match refusal.to_string().split(' ').next().and_then(place_of) {
-                Some(place) => refusal.context(place),
-                None => refusal,
-            }
-        })?;
+        launched.await.map_err(with_place)?;
         progress.finish_and_clear();
 
         let (started, unchanged) = (launches.len() - failures.len(), unchanged.len());
@@ -191,7 +203,7 @@ async fn compare(
     cluster: &Cluster,
     fleet: &Fleet,
     entries: &mut [Entry],
-    Arguments { overrides, refresh_system, allow_restart, .. }: &Arguments,
+    Arguments { overrides, refresh_system, .. }: &Arguments,
     inputs: &mut Inputs,
     blobs: &BlobStore,
 ) -> Result<Specs> {
@@ -205,7 +217,7 @@ async fn compare(
             Some(service)
                 if service.spec != SpecDigest::of(&entry.spec)
                     || !entry.references.is_empty()
-                    || !entry.options.secrets().is_empty()
+                    || !entry.options.secrets(&[]).is_empty()
                     || *refresh_system
                     || !overrides.overwrite.is_empty() =>
             {
@@ -222,7 +234,7 @@ async fn compare(
                     "{place}: there is no {name} to have those --files: name them with --image or --copy"
                 );
                 secrets
-                    .lay(&entry.options.secrets(), None, &mut entry.spec)
+                    .lay(&entry.options.secrets(&[]), None, &mut entry.spec)
                     .await
                     .with_context(|| place.clone())?
             }
@@ -233,8 +245,7 @@ async fn compare(
     fetch_listings(cluster, fleet, pairs, blobs).await;
     // Many services go from one list of files to the same other.
     let (began, mut listings) = (Instant::now(), BTreeMap::new());
-    // Once one service needs a restart that is not allowed, the whole file is refused.
-    let (keys, mut may_spare) = (ReferenceKeys::of(cluster).await?, !allow_restart);
+    let keys = ReferenceKeys::of(cluster).await?;
     for (service, Entry { place, options, files, references, spec }) in differing {
         let old = &old_specs[&service.spec];
         let compared = async {
@@ -252,7 +263,7 @@ async fn compare(
             {
                 cluster.fetch_blob(fleet, service, listing, blobs).await?;
             }
-            secrets.lay(&options.secrets(), Some((fleet, service, old)), spec).await?;
+            secrets.lay(&options.secrets(&old.program.secrets), Some((fleet, service, old)), spec).await?;
             match listings.entry((old.program.listing, spec.program.listing)) {
                 btree_map::Entry::Occupied(known) => spec.program.listing = *known.get(),
                 btree_map::Entry::Vacant(unknown) => {
@@ -264,13 +275,12 @@ async fn compare(
         };
         compared.await.with_context(|| place.clone())?;
         keep_unchanged_options(old, spec);
-        // A line that lacks a --keep doesn't give up the data under it.
+        // A line that lacks a --keep doesn't give up the data under it, nor one without a --grace the time to save that.
+        spec.grace = spec.grace.or(old.grace);
         spec.named_paths = NamedPaths { keep: old.named_paths.keep.clone(), ..NamedPaths::default() };
         [&options.paths, &overrides.paths].into_iter().for_each(|it| it.apply_to(&mut spec.named_paths));
         overrides.apply_to(old, spec, lacks_its_files(fleet, service));
         reloads::spare_restart(old, spec, blobs).with_context(|| place.clone())?;
-        may_spare =
-            may_spare && reloads::spare_needless_restart(cluster, (fleet, service), old, spec, blobs).await;
     }
     Ok(old_specs)
 }
@@ -366,7 +376,7 @@ fn sort_out<'a>(fleet: &'a Fleet, entries: &'a [Entry], old_specs: &'a Specs) ->
     Ok(plan)
 }
 
-async fn remove_abandoned(cluster: &Cluster, abandoned: &[(&String, &Service)]) -> Result<()> {
+async fn await_discarding(cluster: &Cluster, abandoned: &[(&String, &Service)]) -> Result<()> {
     for (place, service @ Service { name, .. }) in abandoned {
         ensure!(
             cluster.is_discarded(service).await?,

@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Replace a service's files though they are open for writing, or only a part of the program's data
     #[arg(long)]
     overwrite: bool,
+    /// Copy out of a service that has no majority, though the best copy that answers may lack its last changes
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     trust: Trust,
     #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
@@ -54,11 +57,12 @@ enum Place {
 
 pub fn main(
     home: &Home,
-    Arguments { keep_owners, overwrite, trust, source, destination }: Arguments,
+    Arguments { keep_owners, overwrite, accept_loss, trust, source, destination }: Arguments,
 ) -> Result<()> {
     with_cluster(home, async |cluster| match (source, destination) {
         (Place::Inside(name, path), Place::Here(to)) => {
-            let cluster = trust.apply_to(cluster);
+            let mut cluster = trust.apply_to(cluster);
+            cluster.accepts_loss = accept_loss;
             let read = async |mut into: &mut dyn Write| cluster.read_files(name, &path, &mut into).await;
             copy_out(read, name, &path, &to, keep_owners).await
         }
@@ -79,14 +83,8 @@ async fn copy_in(
 ) -> Result<()> {
     let survey = cluster.survey_to_read(name).await?;
     let (fleet, service) = (&survey.fleet, survey.service(name)?);
-    if let Some(node) = fleet.node_without_guards(service).filter(|_| !overwrite) {
-        bail!(
-            "nothing is copied, since the release of {node} would only guess whether that replaces the program's data: \
-             upgrade that node first. With --overwrite, each file that the copy has is replaced unchecked"
-        );
-    }
     let ((spec, _), (blobs, _folder)) = (cluster.details(fleet, service).await?, scratch_blobs()?);
-    let (program, rules) = (spec.program, model::FileRules::new(&spec.named_paths, &Default::default()));
+    let (rules, program) = (model::FileRules::new(&spec.saved_paths(), &Default::default()), spec.program);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
     let (files, hard_links) = list_files(owners, &program, source, &blobs)?;
     let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));

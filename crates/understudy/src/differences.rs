@@ -69,6 +69,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--disk", size(program.disk_limit())),
         ("--durability", Some(spec.durability.to_string())),
         ("--epoch", length(spec.epoch)),
+        ("--grace", length(spec.grace)),
         ("--health", health.check.as_ref().map(ToString::to_string)),
         ("--health-interval", length(health.interval)),
         ("--health-retries", health.retries.map(|count| count.to_string())),
@@ -87,6 +88,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--refresh-system", program.tree.map(|tree| format!("{:.12}", tree.to_string()))),
         ("--release", paths(&spec.named_paths.release)),
         ("--reload", spec.reload.map(|signal| signal.to_string())),
+        ("--reload-path", paths(&spec.reload_paths)),
         ("--replicas", Some((spec.replicas as usize).to_string())),
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),
@@ -109,7 +111,10 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         .chain(variables)
         .chain(sysctls)
         .chain(program.secrets.iter().map(|it| {
-            (format!("--secret at {}", it.path), format!("{} of {}", it.name, Time(it.version.time)))
+            (
+                format!("--secret at {}", it.path_as_named()),
+                format!("{} of {}", it.name, Time(it.version.time)),
+            )
         }))
         .chain(spec.labels.0.iter().map(|(key, value)| (format!("--label {key}"), value.clone())))
         .collect()

@@ -1,8 +1,9 @@
 //! `understudy stop`, `start` and `restart`
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use control::api::Change;
 use control::fleet::Scope;
 use control::home::Home;
@@ -40,8 +41,8 @@ pub fn stop(home: &Home, StopArguments { staged, services }: StopArguments) -> R
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Grace {
-    /// How long a program has to end, with any --stop-cmd, before SIGKILL; a bare number is in seconds [default: 10s, or as
-    /// long as a stop that is under way has]
+    /// How long a program has to end, with any --stop-cmd, before SIGKILL; a bare number is in seconds [default: the service's
+    /// own or 10s, or as long as a stop that is under way has]
     #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", value_parser = parse_duration)]
     pub grace: Option<Duration>,
 }
@@ -52,13 +53,20 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
         if selector.is_given() {
             names.extend(selector.services(&cluster.fleet(Scope::All).await?)?.iter().map(|it| it.name));
         }
-        let change_one = async |name| {
+        if names.len() > 1 {
+            let survey = cluster.survey(Scope::All).await?;
+            let is_known = |name: &ServiceName| survey.fleet.require_latest(survey.service(*name)?);
+            names.iter().try_for_each(is_known).context("nothing is changed")?;
+        }
+        // What has cut one program's last save short would do so to the next.
+        let was_cut_short = Cell::new(false);
+        let change_one = async |&name| {
             let survey = cluster.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            match change {
+            let troubles = match change {
                 Change::Stage => cluster.stage(fleet, service, grace.grace, &blobs).await?,
                 _ => cluster.change(fleet, service, change.clone(), grace.grace, &blobs).await?,
-            }
+            };
             let verb = match change {
                 Change::Stage => &format!("is staged, and no gateway has {}", service.address),
                 Change::Stop => "is stopped",
@@ -67,25 +75,18 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
                 _ => "is started",
             };
             say!("{name} {verb}");
-            anyhow::Ok(())
+            troubles.require_none().inspect_err(|_| was_cut_short.set(true))
         };
-        let outcomes: Vec<_> = stream::iter(names).map(change_one).buffered(AT_ONCE).collect().await;
-        let failures = Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(format!("{:#}", it.err()?))));
+        let begun = stream::iter(names.iter().take_while(|_| !was_cut_short.get()));
+        let outcomes: Vec<_> = begun.map(change_one).buffered(AT_ONCE).collect().await;
+        let left = &names[outcomes.len()..];
+        let mut failures =
+            Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(format!("{:#}", it.err()?))));
+        failures.extend(
+            left.first().map(|first| format!("So {} are left as they are, from {first} on.", left.len())),
+        );
         if failures.is_empty() { Ok(()) } else { bail!(failures.join("\n")) }
     })
-}
-
-/// The command still succeeds, since the program has ended as it was asked to.
-pub fn show_kill(name: ServiceName) {
-    tell!(
-        "warning: {name} did not end within its grace, and was killed with SIGKILL, so it may not have saved: if it needs longer, give a longer --grace"
-    );
-}
-
-pub fn show_failed_stop(name: ServiceName, what: &str) {
-    tell!(
-        "warning: the --stop-cmd of {name} {what}, so the stop signal followed: see `understudy logs {name}`"
-    );
 }
 
 /// A bare number is in seconds.

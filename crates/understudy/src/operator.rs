@@ -39,8 +39,6 @@ pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T
     let mut cluster = Cluster::open(home)?;
     cluster.show_system_files = crate::system_files::show_progress;
     cluster.show_note = |name, note| tell!("note: {name} {note}");
-    cluster.show_kill = crate::lifecycle::show_kill;
-    cluster.show_failed_stop = crate::lifecycle::show_failed_stop;
     control::block_on(work(&cluster))
 }
 

@@ -31,15 +31,20 @@ impl PathOptions {
     /// A path that is named leaves the other list. One that both options name is kept.
     pub fn apply_to(&self, NamedPaths { release, keep }: &mut NamedPaths) {
         let name = |given: &[String], own: &mut BTreeSet<String>, other: &mut BTreeSet<String>| {
-            if given.iter().any(|it| it == NONE) {
-                own.clear();
-            }
-            own.extend(given.iter().filter(|it| *it != NONE).cloned());
+            add_paths(given, own);
             other.retain(|it| !given.contains(it));
         };
         name(&self.release, release, keep);
         name(&self.keep, keep, release);
     }
+}
+
+/// `none` forgets the earlier ones.
+pub fn add_paths(given: &[String], saved: &mut BTreeSet<String>) {
+    if given.iter().any(|it| it == NONE) {
+        saved.clear();
+    }
+    saved.extend(given.iter().filter(|it| *it != NONE).cloned());
 }
 
 /// Those of `update` and `apply`.
@@ -69,7 +74,7 @@ impl OverrideOptions {
     }
 }
 
-fn parse_absolute_or_none(text: &str) -> Result<String, &'static str> {
+pub fn parse_absolute_or_none(text: &str) -> Result<String, &'static str> {
     if text == NONE { Ok(text.to_owned()) } else { parse_absolute(text) }
 }
 
@@ -137,7 +142,7 @@ pub async fn require_as_brought(
     Ok(())
 }
 
-pub async fn is_as_brought(
+async fn is_as_brought(
     cluster: &Cluster,
     name: ServiceName,
     file: &CopiedFile,

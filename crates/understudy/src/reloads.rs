@@ -1,115 +1,119 @@
-//! Which changes of its files a running program takes with no restart.
+//! Which changes of its files a running program takes with no restart: those of its secrets, and of the paths that the
+//! operator has named. Nothing tells settings, which it reads again, from code or tables, which it doesn't.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use control::client::Cluster;
 use control::fleet::{Fleet, Service};
 use image::{BlobStore, listing};
-use model::{CopiedContent, CopiedFile, ServiceSpec};
+use model::{CopiedFile, ProgramState, ServiceSpec};
 use state::ContentHash;
 
-use crate::overrides::is_as_brought;
-
-/// Each has to be read from the service.
-const MOST_COMPARED: usize = 16;
-
-/// What the old and the new spec have at each path where they differ.
-type Changes = BTreeMap<String, [Option<CopiedFile>; 2]>;
+/// More changed files than this are a release.
+const MOST_PROPOSED: usize = 8;
 
 /// For a spec that is otherwise ready to follow `old`. If their lists of files differ, both must be in `blobs`.
-///
-/// Secrets need no restart. With `--reload`, nor do other copies, unless they are code.
 pub fn spare_restart(old: &ServiceSpec, new: &mut ServiceSpec, blobs: &BlobStore) -> Result<()> {
     let (before, rules) = (&old.program, new.file_rules());
-    if let Some(kept) =
-        new.program.secrets.iter().find(|it| rules.keeps(&it.path) && !before.secrets.contains(it))
-    {
+    let is_new = |it: &&model::SecretFile| {
+        !before.secrets.iter().any(|own| (&own.path, own.version) == (&it.path, it.version))
+    };
+    if let Some(kept) = new.program.secrets.iter().filter(is_new).find(|it| rules.keeps(&it.path)) {
         anyhow::bail!(
             "{} is under --keep, and so would not get the secret {}: name it with --release",
             kept.path,
             kept.name
         );
     }
+    new.program.files_at_start = before.files_at_start;
     if new.program.listing == before.listing {
-        new.program.files_at_start = before.files_at_start;
         return Ok(());
     }
-    let paths_of =
-        |spec: &ServiceSpec| BTreeSet::from_iter(spec.program.secrets.iter().map(|it| it.path.clone()));
-    let (earlier, later) = (paths_of(old), paths_of(new));
+    let (earlier, later) = (secrets_of(old), secrets_of(new));
     new.overrides.release = earlier.difference(&later).cloned().collect();
-    let (secrets, (at_start, _)) = (&earlier | &later, before.files_for_restarts());
-    let is_live = (new.reload.is_some() || !secrets.is_empty())
-        && changes(old, new, blobs)?.is_some_and(|changes| {
-            changes
-                .iter()
-                .all(|(path, files)| secrets.contains(path) || new.reload.is_some() && !is_code(files))
-        });
-    new.program.files_at_start = match is_live {
-        true => Some(at_start),
+    let names_any = !(earlier.is_empty() && later.is_empty() && new.reload_paths.is_empty());
+    if names_any && unnamed_changes(old, new, blobs)?.is_some_and(|paths| paths.is_empty()) {
+        new.program.files_at_start = Some(before.files_for_restarts().0);
+    } else if before.files_at_start.is_some() {
         // The new list itself may be the one that the program has started with.
-        false => before.files_at_start.map(|it| ContentHash(blake3::hash(&it.0).into())),
-    };
+        force_restart(old, new);
+    }
     Ok(())
 }
 
-/// After [`spare_restart`]: nor is one needed for files that the service has already, as after a `cp`.
-/// Says whether the program then goes on.
-pub async fn spare_needless_restart(
-    cluster: &Cluster,
-    (fleet, service): (&Fleet, &Service),
-    old: &ServiceSpec,
-    new: &mut ServiceSpec,
-    blobs: &BlobStore,
-) -> bool {
-    if old.same_program(new) || !fleet.may_be_running(service) {
-        return true;
-    }
-    let mut spared = new.clone();
-    spared.program.files_at_start = Some(old.program.files_for_restarts().0);
-    let compare = async {
-        ensure!(old.same_program(&spared) && fleet.require_known_options(service.name, &spared).is_ok());
-        let changes = changes(old, new, blobs)?.filter(|it| it.len() <= MOST_COMPARED);
-        for files in changes.ok_or(anyhow::anyhow!("too much has changed"))?.values() {
-            let [Some(before), Some(after @ CopiedFile { content: CopiedContent::File { .. }, .. })] = files
-            else {
-                anyhow::bail!("more than contents have changed");
-            };
-            ensure!(
-                !is_code(files)
-                    && (before.mode, before.uid, before.gid) == (after.mode, after.uid, after.gid)
-            );
-            ensure!(is_as_brought(cluster, service.name, after, blobs).await?);
-        }
-        Ok(())
-    };
-    compare.await.map(|()| *new = spared).is_ok()
+/// Has the step from `old` to `new` start the program anew, whatever their files are.
+pub fn force_restart(old: &ServiceSpec, new: &mut ServiceSpec) {
+    new.program.files_at_start =
+        Some(ContentHash(blake3::hash(&old.program.files_for_restarts().0.0).into()));
 }
 
-/// None if the image has changed.
-fn changes(old: &ServiceSpec, new: &ServiceSpec, blobs: &BlobStore) -> Result<Option<Changes>> {
+/// Whether the undo of a reload must start the program, and needs no further word for that. One that has ended would
+/// stay so, and one that keeps ending may never get as far as to handle the signal.
+pub async fn undo_takes_a_start(
+    cluster: &Cluster,
+    (fleet, service): (&Fleet, &Service),
+    spec: &ServiceSpec,
+    allows_restart: bool,
+) -> bool {
+    match fleet.health(service).program() {
+        _ if service.is_idle() => false,
+        ProgramState::Exited(exit) => !(fleet.may_be_running(service) || spec.is_job && exit.status == 0),
+        ProgramState::Running { restarts: 1.. } => {
+            cluster.primarys_details(fleet, service).await.is_some_and(|it| match allows_restart {
+                true => it.has_just_ended || it.is_silent,
+                false => it.has_just_ended && it.is_silent,
+            })
+        }
+        _ => false,
+    }
+}
+
+/// The options that would spare this update its restart, if only a few copies cause that.
+pub fn options_to_add(old: &ServiceSpec, new: &ServiceSpec, blobs: &BlobStore) -> Option<String> {
+    let mut spared = new.clone();
+    spared.program.files_at_start = Some(old.program.files_for_restarts().0);
+    let paths = old.same_program(&spared).then(|| unnamed_changes(old, new, blobs).ok()?)??;
+    let is_outermost = |path: &&String| {
+        !Path::new(path).ancestors().skip(1).any(|it| paths.contains(&*it.to_string_lossy()))
+    };
+    let option = |path: &String| Some(format!(" --reload-path {}", shlex::try_quote(path).ok()?));
+    let options = Option::<Vec<_>>::from_iter(paths.iter().filter(is_outermost).map(option))?;
+    (1..=MOST_PROPOSED).contains(&options.len()).then(|| options.concat())
+}
+
+fn secrets_of(spec: &ServiceSpec) -> BTreeSet<String> {
+    spec.program.secrets.iter().map(|it| it.path.clone()).collect()
+}
+
+/// The paths that differ, and are neither a secret's nor under `--reload-path`. None if the image has changed.
+fn unnamed_changes(
+    old: &ServiceSpec,
+    new: &ServiceSpec,
+    blobs: &BlobStore,
+) -> Result<Option<BTreeSet<String>>> {
     let [old_image, new_image] = [old, new].map(|it| it.program.image.as_ref().map(|image| &image.id));
     // A recovery may have gone on from a copy that never got the old list.
     if old_image != new_image || old.program.listing.is_some_and(|it| !blobs.contains(it)) {
         return Ok(None);
     }
-    let mut changes = Changes::new();
+    let mut sides = BTreeMap::<String, [Option<CopiedFile>; 2]>::new();
     for (side, spec) in [old, new].into_iter().enumerate() {
         for file in listing::unstow(&spec.program, blobs)?.copies {
-            let files = changes.entry(file.path.clone()).or_default();
+            let files = sides.entry(file.path.clone()).or_default();
             files[side] = Some(CopiedFile { modified: 0, ..file });
         }
     }
-    changes.retain(|_, [before, after]| before != after);
-    Ok(Some(changes))
-}
-
-/// A program that has it loaded would go on with the old one.
-fn is_code(files: &[Option<CopiedFile>; 2]) -> bool {
-    files.iter().flatten().any(|CopiedFile { path, mode, content, .. }| {
-        let is_library =
-            path.ends_with(".so") || path.contains(".so.") || operations::is_jar(path.as_bytes());
-        matches!(content, CopiedContent::File { .. }) && mode & 0o111 != 0 || is_library
-    })
+    let secrets = &secrets_of(old) | &secrets_of(new);
+    let is_named = |path: &String| {
+        secrets.contains(path) || new.reload_paths.iter().any(|it| Path::new(path).starts_with(it))
+    };
+    Ok(Some(
+        sides
+            .into_iter()
+            .filter(|(path, [before, after])| before != after && !is_named(path))
+            .map(|it| it.0)
+            .collect(),
+    ))
 }

@@ -51,7 +51,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         stream::iter(&services)
             .for_each_concurrent(MARKED_AT_ONCE, async |it| _ = cluster.mark_present(&fleet, it).await)
             .await;
-        let left =
+        let (left, troubles) =
             cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;
         for service @ Service { name, .. } in services {
@@ -67,7 +67,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
             }
             say!("{name} is removed");
         }
-        Ok(())
+        troubles.require_none()
     })
 }
 

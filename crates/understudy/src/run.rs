@@ -14,10 +14,10 @@ use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::health_options::HealthArguments;
 use crate::operator::{cell, with_cluster};
-use crate::overrides::PathOptions;
+use crate::overrides::{PathOptions, add_paths, parse_absolute_or_none};
 use crate::program::{Inputs, ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
-use crate::secrets::{self, SecretOption, Secrets, Wanted};
+use crate::secrets::{self, SecretOption, Secrets, Version, Wanted};
 
 /// Run a program as a service, and return once all of its replicas hold it
 #[derive(clap::Args)]
@@ -57,6 +57,9 @@ pub struct ServiceOptions {
     /// Give it its copies and reserve its address, but run nothing and take no route until `understudy start`
     #[arg(long)]
     staged: bool,
+    /// How long its program has to end at each stop, restart, update and removal, before SIGKILL [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = crate::lifecycle::parse_duration)]
+    grace: Option<Duration>,
     #[command(flatten)]
     pub policies: Policies,
     #[command(flatten)]
@@ -67,7 +70,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "standby", "stop_cmd", "secret", "reload"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job", "archive", "standby", "stop_cmd", "secret", "reload", "reload_path"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -112,9 +115,13 @@ pub struct Policies {
     /// the earlier ones
     #[arg(long, value_name = "NAME:PATH", value_parser = secrets::parse_option)]
     pub secret: Vec<SecretOption>,
-    /// Bring changed secrets and copies in while it runs, and send it this signal; or none [default: none]
+    /// Send it this signal when a secret, or a file under --reload-path, has changed; or none [default: none]
     #[arg(long, value_name = "SIGNAL", value_parser = parse_reload)]
     reload: Option<u8>,
+    /// The program reads this file, or those in this folder, again while it runs, so a new copy takes no restart. Never
+    /// name code or data. Saved, and repeatable. `none` forgets the earlier ones
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute_or_none)]
+    reload_path: Vec<String>,
     /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away
     #[arg(long, value_name = "KEY=VALUE", value_parser = model::Labels::parse_pair)]
     label: Vec<(String, String)>,
@@ -136,6 +143,7 @@ impl Policies {
             named <= most,
             "--connect-to names {named} destinations, and a service has at most {most}: join them into networks, such as 10.1.0.0/16"
         );
+        add_paths(&self.reload_path, &mut spec.reload_paths);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
@@ -151,17 +159,28 @@ impl ServiceOptions {
     }
 
     pub fn spec_around(&self, program: ProgramSpec) -> Result<ServiceSpec> {
-        let mut spec =
-            ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
+        let mut spec = ServiceSpec {
+            program,
+            epoch: self.epoch,
+            durability: self.durability,
+            grace: self.grace,
+            ..ServiceSpec::default()
+        };
         self.policies.apply_to(&mut spec)?;
         self.paths.apply_to(&mut spec.named_paths);
         (spec.millicores, spec.program.is_staged) = (self.program.millicores, self.staged);
         Ok(spec)
     }
 
-    /// A spec lacks them until the cluster has been asked.
-    pub fn secrets(&self) -> Vec<Wanted> {
-        Wanted::all(&[], &self.policies.secret)
+    /// A spec lacks them until the cluster has been asked. Only `secret set` gives a service another version of one that
+    /// it has, so that none comes back which was undone.
+    pub fn secrets(&self, own: &[model::SecretFile]) -> Vec<Wanted> {
+        let mut wanted = Wanted::all(&[], &self.policies.secret);
+        wanted
+            .iter_mut()
+            .filter(|it| own.iter().any(|own| own.name == it.name))
+            .for_each(|it| it.version = Version::Own);
+        wanted
     }
 
     pub fn to_launch<'a>(&self, spec: &'a ServiceSpec) -> Launch<'a> {
@@ -174,7 +193,7 @@ pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()
     let (blobs, _folder) = scratch_blobs()?;
     let mut spec = service.to_spec(&mut Inputs::default(), &blobs)?;
     let status = with_cluster(home, async |cluster| {
-        Secrets::new(cluster, &blobs).lay(&service.secrets(), None, &mut spec).await?;
+        Secrets::new(cluster, &blobs).lay(&service.secrets(&[]), None, &mut spec).await?;
         let (launch, mut outcome) = (service.to_launch(&spec), None);
         cluster.launch(&[launch], &blobs, |(_, status)| outcome = Some(status)).await?;
         outcome.context("nothing was started")?

@@ -40,8 +40,9 @@ impl Selector {
         fleet.services.values().filter(move |it| was_picked(it) && !self.picks(&it.labels))
     }
 
-    /// In order of name. Labels that none has are a slip.
+    /// Among all of them, in order of name. Labels that none has are a slip.
     pub fn services<'a>(&self, fleet: &'a Fleet) -> Result<Vec<&'a Service>> {
+        fleet.require_all()?;
         let mut picked = Vec::from_iter(fleet.services.values().filter(|it| self.picks(&it.labels)));
         picked.sort_by_cached_key(|service| natural_order(service.name.as_str()));
         let labels = Vec::from_iter(self.selector.iter().map(|(key, value)| match value.is_empty() {

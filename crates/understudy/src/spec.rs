@@ -42,12 +42,11 @@ pub fn main(home: &Home, Arguments { name, selector, show_env, json }: Arguments
     let read = || {
         with_cluster(home, async |cluster| {
             let fleet = cluster.fleet(name.map_or(Scope::All, Scope::Service)).await?;
+            let services = selector.services(&fleet)?;
             if let Some(name) = name {
                 let missing = || format!("there is no service named {name}: `understudy status` lists them");
                 fleet.service_named(name).with_context(missing)?;
             }
-            let services = selector.services(&fleet)?;
-            services.iter().try_for_each(|service| fleet.require_latest(service))?;
             Ok((cluster.specs(services).await?, fleet))
         })
     };
@@ -134,6 +133,8 @@ fn words(
         standby,
         stop_command,
         reload,
+        reload_paths,
+        grace,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -156,7 +157,9 @@ fn words(
     line.add("health-start-period", start_period.map(length));
     line.add("on-unhealthy", unusual(*on_unhealthy));
     line.add("stop-cmd", stop_command);
+    line.add("grace", grace.map(length));
     line.add("reload", reload);
+    line.add("reload-path", reload_paths);
     line.add("release", &named_paths.release);
     line.add("keep", &named_paths.keep);
     line.add_program(program, names_origins, keys.map(|keys| (keys, service.name)));
@@ -226,7 +229,7 @@ impl Line {
         } else {
             self.add("files", files_id(program));
         }
-        self.add("secret", secrets.iter().map(|it| format!("{}:{}", it.name, it.path)));
+        self.add("secret", secrets.iter().map(|it| format!("{}:{}", it.name, it.path_as_named())));
         self.add("user", user_option(program));
         self.add("workdir", workdir.as_ref().filter(|_| *workdir != image.workdir));
         let variables = env.iter().filter(|pair| !image.env.contains(pair));

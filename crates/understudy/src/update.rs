@@ -1,12 +1,12 @@
 //! `understudy update`
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use control::api::{Change, check_fixed_options};
-use control::client::{Cluster, Survey};
+use control::api::{Change, Course, check_fixed_options};
+use control::client::{Cluster, StopTroubles, Survey};
 use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
 use futures::{StreamExt, stream};
@@ -28,10 +28,10 @@ use crate::{reloads, system_files};
 #[derive(clap::Args)]
 #[command(mut_arg("command", only_after_dashes))]
 #[command(after_help = "\
-What is not named stays as it is. Limits change at once, and so do secrets, and with --reload copies. Anything else restarts the program, which takes --allow-restart.
+What is not named stays as it is. Limits change at once, and so do secrets and copies under --reload-path. Anything else restarts the program, which takes --allow-restart.
 A new image or copy replaces the files that the old one brought. But once the program has written a file, only the
 paths change that --release has named.
-With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
+A --grace other than 0 is saved. With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
 
 Examples:
   understudy update kv --memory 8G
@@ -73,7 +73,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let ((blobs, _folder), mut inputs) = (scratch_blobs()?, Inputs::default());
-    let Arguments { name, grace, pace, allow_restart, .. } = arguments;
+    let Arguments { name, grace, pace, .. } = arguments;
     // Before `with_cluster`, which may leave the registry's network.
     arguments.program.read_image(&mut inputs, &blobs)?;
     with_cluster(home, async |cluster| {
@@ -88,14 +88,21 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let former = Vec::from_iter(arguments.selector.former(fleet));
         let (specs, mut revised) =
             (cluster.specs(services.iter().chain(&former).copied()).await?, Vec::new());
-        let (secrets, may_spare) = (Secrets::new(cluster, &blobs), !allow_restart);
+        let mut saved_grace = grace.grace.filter(|it| !it.is_zero() && !arguments.undo);
+        if saved_grace.is_some() && !cluster.saves_all_options().await? {
+            tell!(
+                "--grace holds for this command only, since release 0.4 would not save it: finish the upgrade"
+            );
+            saved_grace = None;
+        }
         let mut reviser = Reviser {
             arguments: &arguments,
             cluster,
             fleet,
             inputs,
-            secrets,
-            may_spare,
+            secrets: Secrets::new(cluster, &blobs),
+            saved_grace,
+            allows_restart: arguments.allow_restart,
             blobs: &blobs,
             began: Instant::now(),
         };
@@ -113,12 +120,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
                 reserve: reserve.unwrap_or(service.reserve),
             }
         });
-        let steps = Vec::from_iter(steps);
+        let (steps, allow_restart) = (Vec::from_iter(steps), reviser.allows_restart);
         if !allow_restart {
-            require_no_restart(fleet, &steps, "")?;
+            require_no_restart(fleet, &steps, "", &blobs)?;
         }
+        let course = if arguments.undo { Course::Undo } else { Course::Forward };
         if name.is_some() && !pace.is_given() {
-            return update_one(cluster, fleet, &steps[0], grace, &blobs).await;
+            return update_one(cluster, fleet, (&steps[0], course), grace, &blobs).await;
         }
         let (mut unchanged, steps): (Vec<_>, Vec<_>) =
             steps.into_iter().partition(|step| step.is_done(fleet));
@@ -135,6 +143,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             pace,
             grace,
             allows_restart: allow_restart,
+            course,
             blobs: &blobs,
         };
         rollout.rehearse().await?;
@@ -147,22 +156,25 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 async fn update_one(
     cluster: &Cluster,
     fleet: &Fleet,
-    step: &Step<'_>,
+    (step, course): (&Step<'_>, Course),
     grace: Grace,
     blobs: &BlobStore,
 ) -> Result<()> {
     let Step { service, old, new, reserve, .. } = *step;
+    let is_told = step.reloads() && fleet.may_be_running(service);
     let outcome = match () {
         () if (new, reserve) == (old, service.reserve) => "has those options already",
-        () if step.reloads() && new.reload.is_some() => "is updated, and has been told to reload",
+        () if is_told && new.reload.is_some() => "is updated, and has been told to reload",
         () if new.same_program(old) => "is updated",
         () if service.is_staged() => "is updated, and still staged",
         () if service.intent.stopped => "is updated, and still stopped",
         () => "is updated and restarted",
     };
     // Even with nothing new, it finishes an update that was waiting for its files.
-    update(cluster, fleet, service, new.clone(), reserve, grace, blobs).await?;
-    if step.starts_program() && !new.is_job {
+    let troubles =
+        make_update(cluster, fleet, service, Change::update(new.clone(), reserve, course), grace, blobs)
+            .await?;
+    if (step.starts_program() || is_told) && !new.is_job {
         require_unfinished(cluster, service).await?;
     }
     say!("{} {outcome}", service.name);
@@ -170,7 +182,7 @@ async fn update_one(
     if new.program.files() != old.program.files() && !kept.is_empty() {
         tell!("an earlier --keep still holds for {}", kept.join(", "));
     }
-    Ok(())
+    troubles.require_none()
 }
 
 /// For a service that has just been updated. Only a job may end with status 0.
@@ -195,8 +207,9 @@ struct Reviser<'a> {
     fleet: &'a Fleet,
     inputs: Inputs,
     secrets: Secrets<'a>,
-    /// Whether a restart would still be the only reason to refuse the command.
-    may_spare: bool,
+    saved_grace: Option<Duration>,
+    /// The undo of a reload may need no word for it.
+    allows_restart: bool,
     blobs: &'a BlobStore,
     began: Instant,
 }
@@ -211,7 +224,17 @@ impl Reviser<'_> {
         let &mut Self { arguments, cluster, fleet, ref mut inputs, ref mut secrets, blobs, began, .. } = self;
         let Arguments { undo, refresh_system, unset, overrides, policies, program, .. } = arguments;
         let mut spec = match &service.history.previous_spec {
-            _ if !undo => old.clone(),
+            _ if !undo => ServiceSpec { grace: self.saved_grace.or(old.grace), ..old.clone() },
+            // The undo may have been interrupted before its files were sent, or those may have been refused.
+            _ if service.history.is_undone
+                && (is_unfinished(fleet, service) || lacks_its_files(fleet, service)) =>
+            {
+                old.clone()
+            }
+            _ if service.history.is_undone => bail!(
+                "{name} is left as it is, since its last update has been undone already: `understudy spec {name}` shows \
+                 what it has. To have that update after all, give it again"
+            ),
             previous => {
                 cluster
                     .spec(previous.as_ref().with_context(|| format!("{name} has never been updated"))?)
@@ -251,17 +274,23 @@ impl Reviser<'_> {
         }
         keep_unchanged_files(cluster, fleet, service, old, &mut spec, blobs).await?;
         keep_unchanged_options(old, &mut spec);
-        // An undo changes the same paths as its update, and must leave the same ones.
-        if spec.program.files() != old.program.files() {
-            spec.named_paths.clone_from(&old.named_paths);
+        let has_new_files = spec.program.files() != old.program.files();
+        if *undo && has_new_files {
+            spec.take_paths_of(old);
         }
         overrides.paths.apply_to(&mut spec.named_paths);
         overrides.apply_to(old, &mut spec, lacks_its_files(fleet, service));
         reloads::spare_restart(old, &mut spec, blobs)?;
-        self.may_spare = self.may_spare
-            && reloads::spare_needless_restart(cluster, (fleet, service), old, &mut spec, blobs).await;
+        if *undo
+            && has_new_files
+            && spec.same_program(old)
+            && reloads::undo_takes_a_start(cluster, (fleet, service), &spec, self.allows_restart).await
+        {
+            reloads::force_restart(old, &mut spec);
+            self.allows_restart = true;
+        }
         let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
-        if !overrides.overwrite.is_empty() && spec.program.files() == old.program.files() && is_settled {
+        if !overrides.overwrite.is_empty() && !has_new_files && is_settled {
             require_as_brought(cluster, *name, &spec, &overrides.overwrite, blobs).await?;
             say!("{name} has got these files before, so no file is overwritten");
         }
@@ -372,18 +401,6 @@ fn is_unfinished(fleet: &Fleet, service: &Service) -> bool {
     health.is_serving() && health.revision() < service.intent.revision
 }
 
-async fn update(
-    cluster: &Cluster,
-    fleet: &Fleet,
-    service: &Service,
-    spec: ServiceSpec,
-    reserve: u64,
-    grace: Grace,
-    blobs: &BlobStore,
-) -> Result<()> {
-    make_update(cluster, fleet, service, Change::update(spec, reserve), grace, blobs).await
-}
-
 pub async fn make_update(
     cluster: &Cluster,
     fleet: &Fleet,
@@ -391,7 +408,7 @@ pub async fn make_update(
     change: Change,
     Grace { grace }: Grace,
     blobs: &BlobStore,
-) -> Result<()> {
+) -> Result<StopTroubles> {
     let mut is_resized = false;
     if let Change::Update { spec, .. } = &change {
         let old = cluster.spec(&service.spec).await?;
@@ -399,9 +416,9 @@ pub async fn make_update(
         require_pending_keeps(cluster, fleet, service, (&old, spec)).await?;
         is_resized = spec.replicas != service.placement.members.replicas();
     }
-    cluster.change(fleet, service, change, grace, blobs).await?;
+    let troubles = cluster.change(fleet, service, change, grace, blobs).await?;
     if !is_resized {
-        return Ok(());
+        return Ok(troubles);
     }
     tell!("{} waits for its replicas. That goes on if this command ends", service.name);
     let mut reminded = Instant::now();
@@ -411,7 +428,7 @@ pub async fn make_update(
             reminded = Instant::now();
         }
     };
-    cluster.await_members(service, remind).await
+    cluster.await_members(service, remind).await.map(|()| troubles)
 }
 
 /// Refuses what can be told to be wrong without asking a replica.

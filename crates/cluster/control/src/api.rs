@@ -107,9 +107,12 @@ pub struct Revision {
     pub after: u64,
     pub change: Change,
     pub grace: Duration,
-    /// A command of release 0.3 doesn't say so, and drops the newer options from a spec that it changes.
+    /// Only a control daemon of release 0.4 reads this, and it refuses some updates without it.
     #[serde(default)]
     pub knows_all_options: bool,
+    /// The caller's newest. A command of release 0.4 doesn't say, and drops the newer options from a spec that it changes.
+    #[serde(default)]
+    pub protocol: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,13 +129,33 @@ pub enum Change {
         /// If a rollout is to watch it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         probation: Option<Probation>,
+        #[serde(default)]
+        course: Course,
     },
+}
+
+/// It decides where `update --undo` goes afterwards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Course {
+    #[default]
+    Forward,
+    Undo,
+    /// It takes back an update that was recorded and then refused, and puts back what was there to undo before that.
+    Retraction(Option<Box<Previous>>),
+}
+
+/// See [`crate::fleet::History::previous_spec`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Previous {
+    pub spec: ServiceSpec,
+    pub reserve: Option<u64>,
+    pub is_undone: bool,
 }
 
 impl Change {
     /// One that no rollout watches.
-    pub fn update(spec: ServiceSpec, reserve: u64) -> Self {
-        Self::Update { spec: Box::new(spec), reserve, probation: None }
+    pub fn update(spec: ServiceSpec, reserve: u64, course: Course) -> Self {
+        Self::Update { spec: Box::new(spec), reserve, probation: None, course }
     }
 }
 
@@ -143,15 +166,6 @@ pub fn check_fixed_options(
     old: &ServiceSpec,
     new: &ServiceSpec,
 ) -> Result<(), String> {
-    if let Some(node) =
-        fleet.node_without_guards(service).filter(|_| new.program.files() != old.program.files())
-    {
-        return Err(format!(
-            "the files of {} are left as they are, since the release of {node} would guess which of them belong with \
-             what the program has written: upgrade that node first",
-            service.name
-        ));
-    }
     check_known_options(fleet, service, new)?;
     fleet.require_site(service.name, new.standby.filter(|_| new.standby != old.standby))?;
     if old.program.is_staged != new.program.is_staged {

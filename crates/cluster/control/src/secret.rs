@@ -16,7 +16,16 @@ pub struct Secret {
 #[derive(Serialize, Deserialize)]
 pub struct NewSecret {
     pub name: String,
+    /// That under which services have got it already.
+    #[serde(default)]
+    pub version: Option<SecretVersion>,
     pub contents: Vec<u8>,
+}
+
+/// A version that is later than `earlier`, whatever the clock says.
+pub fn version_after(earlier: Option<SecretVersion>) -> SecretVersion {
+    let time = crate::time::Time::now().0.max(earlier.map_or(0, |it| it.time.saturating_add(1)));
+    SecretVersion { time, salt: rand::random() }
 }
 
 impl Secret {

@@ -29,14 +29,9 @@ impl Versions {
         (self.oldest_state..=self.newest_state).contains(&state)
     }
 
-    /// Earlier releases guess from its name whether a file may change.
-    pub fn guards_files(&self) -> bool {
-        self.protocol >= 7
-    }
-
     /// Whether it has all of [`model::ServiceSpec`]'s fields.
     pub fn knows_all_options(&self) -> bool {
-        self.protocol >= 7
+        self.protocol >= 8
     }
 
     /// Whether its control daemons let a node read of its own drain and maintenance.

@@ -23,11 +23,6 @@ impl MachineIdentity {
         self.settings().any(|it| it.numbers.contains(&(Sysctl::LocalSegments, 1)))
     }
 
-    /// Whether it has a sysctl, or a value of one, that release 0.3 would refuse.
-    pub fn has_new_setting(&self) -> bool {
-        self.settings().any(|it| it.is_new)
-    }
-
     fn settings(&self) -> impl Iterator<Item = Setting> {
         self.sysctls.iter().flat_map(|(name, value)| Setting::parse(name, value))
     }

@@ -1,6 +1,6 @@
 //! What a service runs, and how it is protected.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -51,6 +51,12 @@ pub struct ServiceSpec {
     /// The number of the signal by which a running program is told of new files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reload: Option<u8>,
+    /// Beside its secrets, only these and what is beneath them change under a running program.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub reload_paths: BTreeSet<String>,
+    /// How long its program has to end, unless a command says otherwise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace: Option<Duration>,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -67,21 +73,12 @@ impl ServiceSpec {
         Self { program, epoch, durability, replicas, restart, millicores, on_unhealthy, ..Self::default() }
     }
 
-    /// One of its options that release 0.3 doesn't know, and would drop.
-    pub fn option_of_protocol_7(&self) -> Option<&'static str> {
-        let crate::NamedPaths { release, keep } = &self.named_paths;
+    /// One of its options that release 0.4 doesn't know, and would drop.
+    pub fn option_of_protocol_8(&self) -> Option<&'static str> {
         let options = [
-            ("--job", self.is_job),
-            ("--release", !release.is_empty()),
-            ("--keep", !keep.is_empty()),
-            ("--archive", self.archive.is_some()),
-            ("--standby", self.standby.is_some()),
-            ("--stdin", self.program.stdin.is_some()),
-            ("--stop-cmd", self.stop_command.is_some()),
-            ("--staged", self.program.is_staged),
-            ("--secret", !self.program.secrets.is_empty()),
-            ("--reload", self.reload.is_some() || self.program.files_at_start.is_some()),
-            ("--sysctl beyond those of release 0.3", self.program.identity.has_new_setting()),
+            ("--reload-path", !self.reload_paths.is_empty()),
+            ("--grace", self.grace.is_some()),
+            ("--secret behind a link", self.program.secrets.iter().any(|it| it.named_path.is_some())),
         ];
         options.into_iter().find_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -103,9 +100,22 @@ impl ServiceSpec {
 
     /// For the update that brings the program's files.
     pub fn file_rules(&self) -> crate::FileRules {
+        crate::FileRules::new(&self.saved_paths(), &self.overrides)
+    }
+
+    /// A path that may change under the running program counts as the release's.
+    pub fn saved_paths(&self) -> crate::NamedPaths {
         let mut named = self.named_paths.clone();
-        named.release.extend(self.program.secrets.iter().map(|it| it.path.clone()));
-        crate::FileRules::new(&named, &self.overrides)
+        named
+            .release
+            .extend(self.program.secrets.iter().map(|it| &it.path).chain(&self.reload_paths).cloned());
+        named
+    }
+
+    /// An undo changes the same paths as its update did, and must leave the same ones.
+    pub fn take_paths_of(&mut self, update: &Self) {
+        self.named_paths.clone_from(&update.named_paths);
+        self.reload_paths.clone_from(&update.reload_paths);
     }
 
     /// The operator's options, and with no check among them, the image's too.
@@ -198,7 +208,16 @@ pub struct SecretFile {
     pub name: String,
     /// Absolute, and with no link in it.
     pub path: String,
+    /// The path as the operator has named it, if that has a link in it. Each update follows it anew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_path: Option<String>,
     pub version: SecretVersion,
+}
+
+impl SecretFile {
+    pub fn path_as_named(&self) -> &str {
+        self.named_path.as_ref().unwrap_or(&self.path)
+    }
 }
 
 /// It tells nothing of the contents.

@@ -31,6 +31,8 @@ impl<S: Sandbox> Primary<S> {
     pub(crate) fn finish_reload(&mut self) {
         if let Some(Reload::Made(setup)) = self.ledger.reload.take_if(|it| matches!(it, Reload::Made(_))) {
             self.sandbox.reconfigure(setup);
+            // It may yet end over what it reads, as after a start.
+            self.is_warming_up = true;
         }
     }
 }

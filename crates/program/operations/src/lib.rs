@@ -22,6 +22,8 @@ pub const MAX_LISTED: usize = 64;
 /// How the objection to a change ends if `--overwrite` must name the very file, and if nothing allows it.
 pub const WAS_WRITTEN: &str = "the program has written it, or opened it for writing";
 pub const WOULD_BE_DELETED: &str = ", which is the program's and would be deleted";
+/// And if only a restart allows it.
+pub const IS_BEING_WRITTEN: &str = "it is open for writing, and later writes would be lost";
 /// How one begins whose `--release` folder has a written file. Another line then says what to keep.
 pub const RELEASE_HOLDS: &str = "its release holds ";
 /// What comes before the path with which an objection ends, if that option would settle it.

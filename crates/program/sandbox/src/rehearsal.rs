@@ -6,25 +6,32 @@ use abi::Errno;
 use image::Image;
 use kernel::Backing;
 use kernel::fs::{Base, FileSource};
-use model::FileRules;
+use model::ServiceSpec;
 use operations::FileUpdate;
 
 use crate::archive::load_files;
 use crate::base::{self, BaseFiles};
 use crate::{Sandbox, Setup};
 
-/// What speaks against going from one setup to the other, a line for each.
-pub fn rehearse(old: &Setup, new: &Setup, rules: FileRules, image: &Image) -> io::Result<Vec<String>> {
+/// What speaks against going from one setup to the other, which is that of `spec`, a line for each.
+pub fn rehearse(
+    old: &Setup,
+    (new, spec): (&Setup, &ServiceSpec),
+    is_reload: bool,
+    image: &Image,
+) -> io::Result<Vec<String>> {
     // A program that has never started has nothing to lose.
     if !Sandbox::can_restore(image) {
         return Ok(Vec::new());
     }
     let (mut kernel, base) = load_files(&old.program, &old.blobs, image)?;
-    let mut update =
-        FileUpdate { rules, ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)? };
+    let mut update = FileUpdate {
+        rules: spec.file_rules(),
+        ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)?
+    };
     let mut source = Source { image, base, failure: None };
     source.base.offer(&update);
-    let objections = kernel.rehearse(&mut source, &mut update, &new.launch(), new.program.may_be_i386());
+    let objections = kernel.rehearse(&mut source, &mut update, (spec, &new.launch()), is_reload);
     source.failure.or(source.base.take_failure()).map_or(Ok(objections), Err)
 }
 

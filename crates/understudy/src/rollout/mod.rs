@@ -13,8 +13,8 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use control::api::Change;
-use control::client::{Cluster, FailedStart};
+use control::api::{Change, Course};
+use control::client::{Cluster, FailedStart, StopTroubles};
 use control::fleet::{Fleet, Scope, Service, SpecDigest, Verdict};
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::format_duration;
@@ -24,6 +24,8 @@ use model::{Condition, OnUnhealthy, ServiceSpec};
 use self::trial::{Failure, Sighting, Trial};
 use crate::lifecycle::{Grace, parse_duration};
 use crate::operator::progress_bar;
+use crate::overrides::require_pending_keeps;
+use crate::reloads;
 use crate::update::{check_options, lacks_its_files, make_update};
 
 pub const CALLS_AT_ONCE: usize = 16;
@@ -148,17 +150,23 @@ impl Step<'_> {
 }
 
 /// `advice` comes before the option that goes ahead.
-pub fn require_no_restart(fleet: &Fleet, steps: &[Step], advice: &str) -> Result<()> {
+pub fn require_no_restart(fleet: &Fleet, steps: &[Step], advice: &str, blobs: &BlobStore) -> Result<()> {
     let mut restarted = steps.iter().filter(|it| it.restarts(fleet));
-    let Some(Step { place, service, .. }) = restarted.next() else { return Ok(()) };
+    let Some(Step { place, service, old, new, .. }) = restarted.next() else { return Ok(()) };
     let others = match restarted.count() {
         0 => String::new(),
         count => format!(" and {count} more"),
     };
+    let reload = reloads::options_to_add(old, new, blobs).map(|options| {
+        format!(
+            "\nIf these are only settings or pages, which the program reads again while it runs, add{options}"
+        )
+    });
     bail!(
         "{place}nothing is changed, since {}{others} would restart, and lose all that is in memory. \
-         {advice}--allow-restart goes ahead",
-        service.name
+         {advice}--allow-restart goes ahead{}",
+        service.name,
+        reload.unwrap_or_default()
     )
 }
 
@@ -172,6 +180,7 @@ pub struct Rollout<'a> {
     pub pace: Pace,
     pub grace: Grace,
     pub allows_restart: bool,
+    pub course: Course,
     pub blobs: &'a BlobStore,
 }
 
@@ -193,6 +202,18 @@ impl<'a> Rollout<'a> {
             step.require_living(self.fleet)
                 .and_then(|()| check_options(self.fleet, service, old, new))
                 .map_err(|error| anyhow!("{place}{error:#}"))?;
+            let keeps = require_pending_keeps(self.cluster, self.fleet, service, (old, new));
+            keeps.await.map_err(|error| anyhow!("{place}{error:#}"))?;
+        }
+        if let Some(Step { service, new, .. }) =
+            self.steps.iter().find(|it| it.new.option_of_protocol_8().is_some())
+        {
+            self.cluster.require_saved_options(service.name, new).await?;
+        }
+        let change = |it: &Step| Change::update(it.new.clone(), it.reserve, Course::Forward);
+        let updates = Vec::from_iter(self.steps.iter().map(|it| (it.service, change(it))));
+        if let Some((step, why)) = self.cluster.try_updates(&updates).await? {
+            bail!("{}nothing is changed: {why}", self.steps[step].place);
         }
         self.earlier_trials(false).await?;
         let replaced =
@@ -223,7 +244,10 @@ impl<'a> Rollout<'a> {
         let (retrials, others): (Vec<_>, Vec<_>) = self.steps.iter().partition(|step| step.is_retrial());
         let (unknown, others): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|step| step.service.has_lost_its_verdict());
-        for mut rest in [&retrials[..], &unknown[..], &others[..]] {
+        // One that is unwell shows little, so it is no canary for those that are well.
+        let (unwell, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|step| self.is_watched(step) && self.was_unwell(step));
+        for mut rest in [&retrials[..], &unknown[..], &others[..], &unwell[..]] {
             for length in self.pace.batches(&Vec::from_iter(rest.iter().map(|step| self.is_watched(step)))) {
                 if !complaints.is_empty() {
                     break;
@@ -251,18 +275,24 @@ impl<'a> Rollout<'a> {
         )
     }
 
-    /// A higher limit or a label can't harm a program, and one that was unwell before proves nothing.
+    /// A higher limit or a label can't harm a program.
     fn is_watched(&self, step @ Step { service, .. }: &Step) -> bool {
-        let is_well = !matches!(
-            self.fleet.health(service).condition(),
-            Condition::Unhealthy(_) | Condition::Unproven(_)
-        ) || self.fleet.health(service).is_excused();
         step.starts_program()
             || step.is_retrial()
             || !service.is_idle() && step.is_recorded()
             || self.fleet.may_be_running(service)
                 && (step.changes_checks()
-                    || is_well && (step.narrows() || step.reloads() || self.pace.is_given()))
+                    || step.narrows()
+                    || step.reloads()
+                    || self.pace.is_given() && !self.was_unwell(step))
+    }
+
+    /// Whether its program is unwell already, by no update's fault, and goes on with the same checks.
+    fn was_unwell(&self, step @ Step { service, .. }: &Step) -> bool {
+        let health = self.fleet.health(service);
+        matches!(health.condition(), Condition::Unhealthy(_) | Condition::Unproven(_))
+            && !(health.is_excused() || step.starts_program() || step.changes_checks() || step.is_recorded())
+            && (!step.is_retrial() || service.history.probation.as_ref().is_some_and(|it| it.was_unwell))
     }
 
     /// Updates that are under way when one fails are seen through, and no other is begun. Gives what went wrong,
@@ -273,13 +303,18 @@ impl<'a> Rollout<'a> {
         let at_once = self.pace.parallel.map_or(CALLS_AT_ONCE, |count| count.get().min(CALLS_AT_ONCE));
         let mut outcomes = steps.map(async |step| (step.place, self.take(step).await)).buffered(at_once);
         while let Some((place, outcome)) = outcomes.next().await {
-            has_failed.update(|before| before || !outcome.as_ref().is_ok_and(|it| it.failure.is_none()));
-            taken.extend(outcome.map_err(|error| complaints.push(format!("{place}{error:#}"))));
+            let outcome = outcome.and_then(|(it, troubles)| {
+                has_failed.update(|before| before || it.failure.is_some());
+                taken.push(it);
+                troubles.require_none()
+            });
+            complaints.extend(outcome.err().map(|error| format!("{place}{error:#}")));
+            has_failed.update(|before| before || !complaints.is_empty());
         }
         complaints
     }
 
-    async fn take(&self, step: &'a Step<'a>) -> Result<Taken<'a>> {
+    async fn take(&self, step: &'a Step<'a>) -> Result<(Taken<'a>, StopTroubles)> {
         let (cluster, name) = (self.cluster, step.service.name);
         let survey = cluster.survey_with_record(name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
@@ -295,10 +330,20 @@ impl<'a> Rollout<'a> {
         // The plan was made from etcd, which may not have heard of its end.
         Step { service, ..*step }.require_living(fleet)?;
         let is_afresh = step.starts_program() || step.is_recorded();
-        let probation = step.probation(fleet, service);
+        let restarts = if is_afresh { 0 } else { cluster.restarts_so_far(fleet, service).await };
+        let is_unhealthy = !is_afresh
+            && !step.changes_checks()
+            && matches!(fleet.health(service).condition(), Condition::Unhealthy(_));
+        // If an outage was taken for the cause, and it stays unhealthy, the next try asks no more of it.
+        let was_unwell = self.was_unwell(step);
+        let probation = step.probation(service, restarts, was_unwell || is_unhealthy && !step.is_retrial());
         let revision = service.intent.revision + 1;
         let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
         let mut trial = Trial::new(step.new, length, patience, probation.restarts);
+        trial.ignore_health(was_unwell || step.is_recorded() && probation.was_unwell);
+        if is_unhealthy && step.reloads() {
+            trial.await_recovery();
+        }
         if !is_afresh && step.changes_checks() && step.new.on_unhealthy == OnUnhealthy::Restart {
             // A wrong check must be taken back before it can have the program restarted.
             trial.hurry(
@@ -310,11 +355,17 @@ impl<'a> Rollout<'a> {
         }
         let (spec, probation) = (Box::new(step.new.clone()), self.is_watched(step).then_some(probation));
         let saved = probation.as_ref().map(|it| it.verdict);
-        let change = Change::Update { spec, reserve: step.reserve, probation };
+        let change = Change::Update { spec, reserve: step.reserve, probation, course: self.course.clone() };
         let updated = make_update(cluster, fleet, service, change, self.grace, self.blobs).await;
-        let failure = updated.err().map(anyhow::Error::downcast::<FailedStart>).transpose()?;
+        let (troubles, failure) = match updated {
+            Ok(troubles) => (troubles, None),
+            Err(error) => (StopTroubles::default(), Some(error.downcast::<FailedStart>()?)),
+        };
         let trial = (self.is_watched(step) || failure.is_some()).then_some(trial);
-        Ok(Taken { step, revision, trial, failure: failure.map(|it| Failure::Ended(it.reason)), saved })
+        Ok((
+            Taken { step, revision, trial, failure: failure.map(|it| Failure::Ended(it.reason)), saved },
+            troubles,
+        ))
     }
 
     /// Returns once each trial has passed or failed, with what became of those that failed. Those that have passed before

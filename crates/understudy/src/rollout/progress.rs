@@ -33,24 +33,24 @@ impl Step<'_> {
     }
 
     /// What a later command needs to judge this step, which is about to be taken. `service` is as it is now.
-    pub(super) fn probation(&self, fleet: &Fleet, service: &Service) -> Probation {
+    pub(super) fn probation(&self, service: &Service, restarts: u32, was_unwell: bool) -> Probation {
         if let Some(begun) = service.probation().filter(|_| self.is_recorded()) {
             return Probation { verdict: Verdict::Open, ..begun.clone() };
         }
-        let is_afresh = self.starts_program() || self.is_recorded();
         Probation {
             spec: SpecDigest::of(self.new),
             verdict: Verdict::Open,
             was_server: !self.new.is_job,
-            restarts: if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() },
+            restarts,
+            was_unwell,
             labels: service.labels.clone(),
         }
     }
 
     /// An undo to options that had not passed, as `spec`, brings their verdict back too.
-    pub(super) fn probation_after_undo(&self, spec: SpecDigest) -> Option<Probation> {
+    pub(super) fn probation_after_undo(&self, spec: SpecDigest, is_afresh: bool) -> Option<Probation> {
         let before = self.service.probation().filter(|_| self.is_unsettled())?;
-        let restarts = if self.starts_program() { 0 } else { before.restarts };
+        let restarts = if is_afresh { 0 } else { before.restarts };
         Some(Probation { spec, restarts, ..before.clone() })
     }
 
@@ -116,6 +116,7 @@ impl<'a> Rollout<'a> {
         };
         let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
         let mut trial = Trial::new(step.new, length, patience, forgiven);
+        trial.ignore_health(service.probation().is_some_and(|it| it.was_unwell));
         let on_record = (step.verdict() == Some(Verdict::Failed))
             .then(|| Failure::Unwell("did not stay healthy while it was watched".to_owned()));
         if let Some(failure) = trial.judge(&seen, Duration::ZERO).or(on_record) {

@@ -80,6 +80,10 @@ pub(super) struct Trial {
     forgiven_restarts: u32,
     is_job: bool,
     is_unchecked: bool,
+    /// Only its program's end fails it.
+    ignores_health: bool,
+    /// It was unhealthy before, and has not been healthy since, so that says nothing yet.
+    is_recovering: bool,
     /// Its update must be taken back in time, whatever keeps it from passing.
     is_urgent: bool,
     /// So far, without a break and under one primary: the next needs time to notice a hang again.
@@ -99,6 +103,8 @@ impl Trial {
             forgiven_restarts,
             is_job: spec.is_job,
             is_unchecked,
+            ignores_health: false,
+            is_recovering: false,
             is_urgent: false,
             healthy_for,
             unwell_for,
@@ -110,6 +116,16 @@ impl Trial {
     /// For an update that could do harm if it stayed for over `most` without passing, and whose undo does none.
     pub fn hurry(&mut self, most: Duration) {
         (self.patience, self.is_urgent) = (self.patience.min(most), true);
+    }
+
+    /// For a program that was unwell before.
+    pub fn ignore_health(&mut self, was_unwell: bool) {
+        self.ignores_health = was_unwell;
+    }
+
+    /// For a program that is unhealthy, and that the update has to mend.
+    pub fn await_recovery(&mut self) {
+        self.is_recovering = true;
     }
 
     /// It may still fail.
@@ -125,7 +141,11 @@ impl Trial {
     /// `passed` is the time since the last look.
     pub fn judge(&mut self, seen: &Sighting, passed: Duration) -> Option<Failure> {
         let (passed, healthy_for) = (passed.min(LONGEST_GAP), self.healthy_for.take());
-        let why = match (seen.program, seen.condition) {
+        let (condition, is_excused) = match self.ignores_health {
+            true => (&Condition::Healthy, false),
+            false => (seen.condition, seen.is_excused),
+        };
+        let why = match (seen.program, condition) {
             _ if seen.is_superseded => {
                 return (!self.has_passed)
                     .then(|| Failure::Unseen("was changed by another command".to_owned()));
@@ -138,9 +158,9 @@ impl Trial {
             _ if seen.restarts() > self.forgiven_restarts => {
                 return Some(Failure::Ended("exited, and was started again".to_owned()));
             }
-            _ if seen.program.is_none() || !seen.is_serving || seen.is_excused && !self.is_urgent => {
+            _ if seen.program.is_none() || !seen.is_serving || is_excused && !self.is_urgent => {
                 // No further batch may begin until it is known whose fault that is.
-                self.has_passed &= !(seen.is_excused && matches!(seen.condition, Condition::Unhealthy(_)));
+                self.has_passed &= !(is_excused && matches!(condition, Condition::Unhealthy(_)));
                 self.unseen_for += passed;
                 let why = || {
                     Failure::Unseen(
@@ -149,11 +169,12 @@ impl Trial {
                 };
                 return (!self.has_passed && self.unseen_for > LONGEST_OUTAGE).then(why);
             }
+            (_, Condition::Unhealthy(why)) if self.is_recovering => why,
             (_, Condition::Unhealthy(why)) => return Some(Failure::Unwell(why.clone())),
             (_, condition) if *condition == Condition::Healthy || self.is_unchecked => {
                 let so_far =
                     healthy_for.filter(|it| it.0 == seen.term).map_or(Duration::ZERO, |it| it.1 + passed);
-                self.healthy_for = Some((seen.term, so_far));
+                (self.healthy_for, self.is_recovering) = (Some((seen.term, so_far)), false);
                 self.has_passed |= so_far >= self.length;
                 return None;
             }
@@ -176,8 +197,13 @@ mod tests {
     /// A letter for each second: healthy, doubtful, unhealthy, held, restarted, finished, an old report,
     /// unhealthy and excused, or healthy under a new primary.
     fn outcome(story: &str, is_job: bool) -> Result<bool, Failure> {
+        outcome_after(|_| {}, story, is_job)
+    }
+
+    fn outcome_after(prepare: fn(&mut Trial), story: &str, is_job: bool) -> Result<bool, Failure> {
         let [length, patience, second] = [3, 5, 1].map(Duration::from_secs);
         let mut trial = Trial::new(&ServiceSpec { is_job, ..ServiceSpec::default() }, length, patience, 0);
+        prepare(&mut trial);
         let well = || Sighting {
             is_superseded: false,
             is_serving: true,
@@ -226,6 +252,19 @@ mod tests {
             [true, false].map(|it| outcome("hf", it)),
             [Ok(true), Err(Failure::Finished("finished".into()))]
         );
+    }
+
+    #[test]
+    fn one_that_was_unwell_before_fails_only_by_its_end_or_has_time_to_recover() {
+        let unwell = |story| outcome_after(|it| it.ignore_health(true), story, false);
+        assert_eq!(["uuu", "uuuu"].map(unwell), [Ok(false), Ok(true)]);
+        assert!(matches!(unwell("uur"), Err(Failure::Ended(_))));
+        let recovering = |story| outcome_after(Trial::await_recovery, story, false);
+        assert_eq!(recovering("uuuhhhh"), Ok(true));
+        assert!(matches!(
+            ["uhu", "uuuuuu"].map(recovering),
+            [Err(Failure::Unwell(_)), Err(Failure::Late(_))]
+        ));
     }
 
     #[test]

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use control::api::Change;
+use control::api::{Change, Course};
+use control::client::StopTroubles;
 use control::fleet::{Fleet, SpecDigest};
 use futures::{StreamExt, stream};
 use image::listing;
@@ -13,6 +14,7 @@ use model::{FileRule, Overrides, ProgramState, ServiceSpec};
 
 use super::trial::Failure;
 use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
+use crate::reloads;
 use crate::update::make_update;
 
 impl Rollout<'_> {
@@ -25,7 +27,7 @@ impl Rollout<'_> {
     ) -> Vec<String> {
         let settle = async |(place, taken): (usize, &&Taken)| {
             let (step @ Step { service, .. }, failure) = (taken.step, taken.failure.as_ref()?);
-            let output = match quotes_output && place == 0 && step.starts_program() {
+            let output = match quotes_output && place == 0 && (step.starts_program() || step.reloads()) {
                 true => self.cluster.last_words(fleet, service, 0).await,
                 false => String::new(),
             };
@@ -47,13 +49,16 @@ impl Rollout<'_> {
                     )
                 }
                 _ => match self.undo(taken).await {
-                    Ok(())
-                        if !step.starts_program()
+                    Ok(StopTroubles(troubles)) if !troubles.is_empty() => {
+                        format!("Its update is undone, but {}.", troubles.join(", and "))
+                    }
+                    Ok(_)
+                        if !(step.starts_program() || step.reloads())
                             && matches!(fleet.health(service).program(), ProgramState::Exited(_)) =>
                     {
                         format!("Its update is undone. To run it again: `understudy start {name}`.")
                     }
-                    Ok(()) => "Its update is undone.".to_owned(),
+                    Ok(_) => "Its update is undone.".to_owned(),
                     Err(error) => format!(
                         "Its update could not be undone: {error:#}\nTo go back: `understudy update {name} --undo --allow-restart`."
                     ),
@@ -83,7 +88,10 @@ impl Rollout<'_> {
         let mut undone = 0;
         while let Some((Step { place, service, .. }, outcome)) = outcomes.next().await {
             match outcome {
-                Ok(()) => undone += 1,
+                Ok(StopTroubles(troubles)) => {
+                    undone += 1;
+                    complaints.extend(troubles.iter().map(|it| format!("{place}{it}")));
+                }
                 Err(error) => {
                     complaints.push(format!("{place}{} could not be undone: {error:#}", service.name))
                 }
@@ -94,7 +102,7 @@ impl Rollout<'_> {
         (sound.len() - undone, remark.unwrap_or_default())
     }
 
-    async fn undo(&self, &Taken { step, revision, .. }: &Taken<'_>) -> Result<()> {
+    async fn undo(&self, &Taken { step, revision, ref failure, .. }: &Taken<'_>) -> Result<StopTroubles> {
         let survey = self.cluster.survey_with_record(step.service.name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(step.service.name)?);
         ensure!(
@@ -107,7 +115,11 @@ impl Rollout<'_> {
         // The program may have written anything since, so nothing is overwritten.
         let mut spec = ServiceSpec { overrides: Overrides::default(), ..step.old.clone() };
         if step.old.program.files() != step.new.program.files() {
-            spec.named_paths.clone_from(&step.new.named_paths);
+            spec.take_paths_of(step.new);
+            // A program that has ended over its new files would stay so, or may be too young to handle the signal.
+            if step.reloads() && matches!(failure, Some(Failure::Ended(_) | Failure::Finished(_))) {
+                reloads::force_restart(step.new, &mut spec);
+            }
             spec.overrides = Overrides::new(Vec::new(), &spec.named_paths);
             spec.overrides.release = step.new.program.secrets.iter().map(|it| it.path.clone()).collect();
             let saved = spec.file_rules();
@@ -120,8 +132,13 @@ impl Rollout<'_> {
             let added = self.freely_added(step)?;
             spec.overrides.keep.extend(written.into_iter().filter(|path| added.contains(path)));
         }
-        let probation = step.probation_after_undo(SpecDigest::of(&spec));
-        let change = Change::Update { spec: Box::new(spec), reserve: step.service.reserve, probation };
+        let probation = step.probation_after_undo(SpecDigest::of(&spec), !spec.same_program(step.new));
+        let change = Change::Update {
+            spec: Box::new(spec),
+            reserve: step.service.reserve,
+            probation,
+            course: Course::Undo,
+        };
         make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
     }
 
@@ -145,6 +162,7 @@ pub(super) fn explain_casualty(step @ Step { place, service, .. }: &Step, failur
         .history
         .previous_spec
         .as_ref()
+        .filter(|_| !service.history.is_undone)
         .map(|_| format!(", or `understudy update {name} --undo --allow-restart`"));
     format!(
         "{place}{name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \

@@ -1,14 +1,14 @@
 //! Laying secrets over a program's files. From then on each is a copy like any other, in its exports and backups too.
 
 use std::collections::{BTreeMap, btree_map};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::Cluster;
 use control::fleet::{Fleet, Service};
 use control::secret::{Secret, parse_name};
 use image::{BlobStore, listing};
-use model::{CopiedContent, CopiedFile, ProgramSpec, SecretFile, ServiceSpec};
+use model::{CopiedContent, CopiedFile, ProgramSpec, SecretFile, SecretVersion, ServiceSpec, User};
 use state::ContentHash;
 
 use crate::program::parse_path;
@@ -49,7 +49,11 @@ impl Wanted {
     /// What a program has already, and then what the options add to that.
     pub fn all(own: &[SecretFile], options: &[SecretOption]) -> Vec<Self> {
         let own = own.iter().filter(|_| !options.contains(&SecretOption::None));
-        let own = own.map(|it| Self { name: it.name.clone(), path: it.path.clone(), version: Version::Own });
+        let own = own.map(|it| Self {
+            name: it.name.clone(),
+            path: it.path_as_named().to_owned(),
+            version: Version::Own,
+        });
         let named = options.iter().filter_map(|it| match it.clone() {
             SecretOption::At { name, path } => Some(Self { name, path, version: Version::Latest }),
             SecretOption::None => None,
@@ -64,11 +68,18 @@ pub struct Secrets<'a> {
     blobs: &'a BlobStore,
     stored: BTreeMap<String, Option<Secret>>,
     laid: BTreeMap<String, (Option<ContentHash>, Vec<SecretFile>)>,
+    /// Whether the cluster would save a path as it was named, once that has been asked.
+    saves_named_paths: Option<bool>,
 }
 
 impl<'a> Secrets<'a> {
     pub fn new(cluster: &'a Cluster, blobs: &'a BlobStore) -> Self {
-        Self { cluster, blobs, stored: BTreeMap::new(), laid: BTreeMap::new() }
+        Self { cluster, blobs, stored: BTreeMap::new(), laid: BTreeMap::new(), saves_named_paths: None }
+    }
+
+    /// Has this stand for what etcd has.
+    pub fn assume(&mut self, name: &str, secret: Secret) {
+        self.stored.insert(name.to_owned(), Some(secret));
     }
 
     /// Gives `spec` just these secrets. `present` is the service that is to have it, with its spec, if it exists.
@@ -97,7 +108,14 @@ impl<'a> Secrets<'a> {
             }
             let old = old.map(|it| listing::unstow(it, self.blobs)).transpose()?.unwrap_or_default();
             let program = self.laid_over(wanted, &old, listing::unstow(new, self.blobs)?)?;
-            let ProgramSpec { listing, secrets, .. } = listing::stow(program, self.blobs)?;
+            let ProgramSpec { listing, mut secrets, .. } = listing::stow(program, self.blobs)?;
+            if self.saves_named_paths.is_none() && secrets.iter().any(|it| it.named_path.is_some()) {
+                let has_one = old.secrets.iter().any(|it| it.named_path.is_some());
+                self.saves_named_paths = Some(has_one || self.cluster.saves_all_options().await?);
+            }
+            if self.saves_named_paths == Some(false) {
+                secrets.iter_mut().for_each(|it| it.named_path = None);
+            }
             self.laid.insert(key.clone(), (listing, secrets));
         }
         (spec.program.listing, spec.program.secrets) = self.laid[&key].clone();
@@ -111,9 +129,10 @@ impl<'a> Secrets<'a> {
         mut program: ProgramSpec,
     ) -> Result<ProgramSpec> {
         let (earlier, mut laid) = (std::mem::take(&mut program.secrets), BTreeMap::new());
-        for Wanted { name, path, version: choice } in wanted {
-            let path = sandbox::base::place_of_copy(&program, name, path)
-                .with_context(|| format!("the secret {name} can't go to {path}"))?;
+        for Wanted { name, path: named, version: choice } in wanted {
+            let path = sandbox::base::place_of_copy(&program, name, named)
+                .with_context(|| format!("the secret {name} can't go to {named}"))?;
+            let named_path = Some(spelled_out(&program, (name, named), &path)).filter(|it| *it != path);
             ensure!(
                 !is_the_kernels(&path),
                 "the secret {name} can't go to {path}, since that folder is the kernel's: choose another, such as /run"
@@ -136,15 +155,11 @@ impl<'a> Secrets<'a> {
                     bail!("there is no secret {name}: make it with `understudy secret set {name} FILE`")
                 }
             };
-            // A moved machine's key may belong to an account that the program changes to.
-            let (mode, uid, gid) = match file_at(&program, &path) {
-                Some(file) => (file.mode, file.uid, file.gid),
-                None => (0o600, program.user.uid, program.user.gid),
-            };
+            let (mode, uid, gid) = rights_of(&path, old, &program);
             let modified = (version.time as i64).saturating_mul(1_000_000);
             let file =
                 CopiedFile { path: path.clone(), mode, uid, gid, modified, content, is_from_image: false };
-            laid.insert(path.clone(), (SecretFile { name: name.clone(), path, version }, file));
+            laid.insert(path.clone(), (SecretFile { name: name.clone(), path, named_path, version }, file));
         }
         let is_replaced =
             |path: &String| laid.contains_key(path) || earlier.iter().any(|it| it.path == *path);
@@ -167,6 +182,39 @@ impl<'a> Secrets<'a> {
         }
         Ok(ProgramSpec { listing: None, ..program })
     }
+}
+
+/// The path that was `named` for a secret, which leads to `end`: absolute, and that of the file, with its links left in.
+fn spelled_out(program: &ProgramSpec, (secret, named): (&str, &str), end: &str) -> String {
+    let path = Path::new("/").join(program.workdir.as_deref().unwrap_or_default()).join(named);
+    let inside = path.join(secret);
+    let is_folder =
+        sandbox::base::place_of_copy(program, secret, &inside.to_string_lossy()).is_ok_and(|it| it == end);
+    PathBuf::from_iter(if is_folder { inside } else { path }.components()).to_string_lossy().into_owned()
+}
+
+/// The mode and the owner of a secret's file. A moved machine's key may belong to an account that the program changes
+/// to, and be open to its group. The mode of a sample among the copies says nothing.
+fn rights_of(path: &str, old: &ProgramSpec, program: &ProgramSpec) -> (u32, u32, u32) {
+    let held = old.secrets.iter().any(|it| it.path == path).then(|| file_at(old, path)).flatten();
+    let (mode, User { uid, gid }) = (held.map_or(0o600, |it| it.mode), program.user);
+    match file_at(program, path) {
+        Some(file) if file.is_from_image => (file.mode, file.uid, file.gid),
+        Some(file) if held.is_none() || (User { uid: file.uid, gid: file.gid }) != old.user => {
+            (mode, file.uid, file.gid)
+        }
+        _ => (mode, uid, gid),
+    }
+}
+
+/// The version under which a program has these very contents as that secret.
+pub fn version_held(program: &ProgramSpec, name: &str, contents: &[u8]) -> Option<SecretVersion> {
+    let content =
+        CopiedContent::File { hash: ContentHash(blake3::hash(contents).into()), size: contents.len() as u64 };
+    let has_them = |it: &&SecretFile| {
+        it.name == name && file_at(program, &it.path).is_some_and(|it| it.content == content)
+    };
+    program.secrets.iter().find(has_them).map(|it| it.version)
 }
 
 /// A file there would be hidden, or take the place of a device.

@@ -1,6 +1,7 @@
 //! `understudy secret`
 
 mod files;
+mod setting;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -11,19 +12,15 @@ use anyhow::{Context, Result, bail, ensure};
 use control::client::Cluster;
 use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use control::home::Home;
-use control::secret::{LARGEST, NewSecret, parse_name};
+use control::secret::{LARGEST, parse_name};
 use control::time::Time;
 use model::{ServiceName, ServiceSpec};
 use serde::Serialize;
 
 pub use self::files::{SecretOption, Secrets, Version, Wanted, parse_option};
-use crate::lifecycle::Grace;
 use crate::operator::{cell, print_json, print_table, with_cluster};
 use crate::overrides::OverrideOptions;
-use crate::program::scratch_blobs;
-use crate::reloads;
-use crate::rollout::{Pace, Place, Rollout, Step, require_no_restart};
-use crate::update::{keep_unchanged_files, lacks_its_files};
+use crate::rollout::Pace;
 
 /// Keep keys and passwords for services, which get them as files with --secret
 #[derive(clap::Args)]
@@ -38,7 +35,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Store one, and bring it to the services that use it: in batches, and with no restart
+    /// Bring one to the services that use it, in batches and with no restart, and then store it
     Set(Setting),
     /// Delete one that no service uses
     Rm {
@@ -79,8 +76,8 @@ struct Listed {
 pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
     match command {
         Command::Set(setting) => {
-            let secret = NewSecret { name: setting.name.clone(), contents: read(&setting.file)? };
-            with_cluster(home, async |cluster| set(cluster, &secret, &setting).await)
+            let contents = read(&setting.file)?;
+            with_cluster(home, async |cluster| setting.set(cluster, contents).await)
         }
         Command::Rm { name } => with_cluster(home, async |cluster| {
             let all = list(cluster).await?;
@@ -102,7 +99,7 @@ pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
                 let note = match (set, differing.len()) {
                     (None, _) => "only its services have it: set it again".to_owned(),
                     (_, 0) => String::new(),
-                    (_, count) => format!("{count} with another version: set it again"),
+                    (_, count) => format!("{count} with another version: `secret set` gives all the same"),
                 };
                 [name, cell(set), services.len().to_string(), note]
             };
@@ -139,6 +136,7 @@ fn read(file: &Path) -> Result<Vec<u8>> {
 
 async fn services_and_specs(cluster: &Cluster) -> Result<(Fleet, BTreeMap<SpecDigest, ServiceSpec>)> {
     let fleet = cluster.fleet(Scope::All).await?;
+    fleet.require_all()?;
     let specs = cluster.specs(fleet.services.values()).await?;
     Ok((fleet, specs))
 }
@@ -166,50 +164,4 @@ async fn list(cluster: &Cluster) -> Result<Vec<Listed>> {
         ..it
     };
     Ok(all.into_iter().map(listed).collect())
-}
-
-async fn set(
-    cluster: &Cluster,
-    secret: &NewSecret,
-    Setting { name, overrides, pace, .. }: &Setting,
-) -> Result<()> {
-    let ((blobs, _folder), (fleet, specs)) = (scratch_blobs()?, services_and_specs(cluster).await?);
-    let (fleet, blobs, mut users) = (&fleet, &blobs, by_name(&fleet));
-    users.retain(|it| {
-        it.history.remove_by.is_none() && specs[&it.spec].program.secrets.iter().any(|it| it.name == *name)
-    });
-    users.iter().try_for_each(|service| fleet.require_latest(service))?;
-    cluster.set_secret(secret).await?;
-    say!("{name} is set");
-    if users.is_empty() {
-        return Ok(());
-    }
-    let (mut secrets, mut revised) = (Secrets::new(cluster, blobs), Vec::new());
-    for &service in &users {
-        let old = &specs[&service.spec];
-        let (mut new, mut wanted) = (old.clone(), Wanted::all(&old.program.secrets, &[]));
-        wanted.iter_mut().filter(|it| it.name == *name).for_each(|it| it.version = Version::Stored);
-        secrets.lay(&wanted, Some((fleet, service, old)), &mut new).await?;
-        keep_unchanged_files(cluster, fleet, service, old, &mut new, blobs).await?;
-        overrides.paths.apply_to(&mut new.named_paths);
-        overrides.apply_to(old, &mut new, lacks_its_files(fleet, service));
-        reloads::spare_restart(old, &mut new, blobs)?;
-        revised.push(new);
-    }
-    let steps = users.iter().zip(&revised).map(|(service, new)| Step {
-        place: Place(None),
-        service,
-        old: &specs[&service.spec],
-        new,
-        reserve: service.reserve,
-    });
-    let (unchanged, steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.is_done(fleet));
-    require_no_restart(fleet, &steps, "`understudy update` with --secret and ")?;
-    let (steps, unchanged, grace) = (&steps, &unchanged, Grace { grace: None });
-    let rollout =
-        Rollout { cluster, fleet, steps, unchanged, pace: *pace, grace, allows_restart: false, blobs };
-    rollout.rehearse().await?;
-    rollout.run("").await?;
-    say!("{} updated, {} unchanged", steps.len(), unchanged.len());
-    Ok(())
 }

@@ -51,29 +51,10 @@ impl Cluster {
         blobs: &BlobStore,
         done: impl FnMut(Launched),
     ) -> Result<()> {
-        let (mut admission, mut files) = (self.new_admission(), BTreeMap::new());
-        if let Some(Launch { name, spec, .. }) =
-            launches.iter().find(|it| it.spec.option_of_protocol_7().is_some())
-        {
-            let fleet = self.fleet(Scope::Service(*name)).await?;
-            fleet.require_known_options(*name, spec).map_err(anyhow::Error::msg)?;
-            self.require_saved_options(*name, spec).await?;
-        }
-        for Launch { name, spec, reserve, address } in launches {
-            let digest = SpecDigest::of(spec);
-            if !files.contains_key(&digest) {
-                let program = image::listing::unstow(&spec.program, blobs)?;
-                files.insert(digest.clone(), BTreeSet::from_iter(program.blobs()));
-                admission.specs.insert(digest.clone(), (*spec).clone());
-            }
-            let id = ServiceId(rand::random());
-            admission.services.push(Wanted {
-                id,
-                name: *name,
-                spec: digest,
-                reserve: *reserve,
-                address: *address,
-            });
+        let (admission, mut files) = (self.admission_for(launches).await?, BTreeMap::new());
+        for (digest, spec) in &admission.specs {
+            let program = image::listing::unstow(&spec.program, blobs)?;
+            files.insert(digest.clone(), BTreeSet::from_iter(program.blobs()));
         }
         // Many services on one node have the same files.
         let supplied = RefCell::new(BTreeSet::new());
@@ -105,6 +86,36 @@ impl Cluster {
         self.admit(&admission, watch).await
     }
 
+    /// Fails if the cluster would refuse them. It changes nothing.
+    pub async fn try_launch(&self, launches: &[&Launch<'_>]) -> Result<()> {
+        let admission = self.admission_for(launches.iter().copied()).await?;
+        self.submit("/v1/trials", &admission).await
+    }
+
+    async fn admission_for<'a>(
+        &self,
+        launches: impl IntoIterator<Item = &'a Launch<'a>>,
+    ) -> Result<Admission> {
+        let (mut admission, mut newer) = (self.new_admission(), None);
+        for &Launch { name, spec, reserve, address } in launches {
+            let (id, digest) = (ServiceId(rand::random()), SpecDigest::of(spec));
+            admission.specs.entry(digest.clone()).or_insert_with(|| spec.clone());
+            admission.services.push(Wanted { id, name, spec: digest, reserve, address });
+            newer = newer.or(spec.option_of_protocol_8().map(|_| (name, spec)));
+        }
+        if let Some((name, spec)) = newer {
+            self.require_saved_options(name, spec).await?;
+        }
+        Ok(admission)
+    }
+
+    async fn submit<T: serde::de::DeserializeOwned>(&self, path: &str, admission: &Admission) -> Result<T> {
+        let time = RETRY_FOR + TIME_TO_ADMIT * admission.services.len() as u32;
+        let limit = CALL_TIMEOUT + TIME_TO_VET * admission.services.len() as u32;
+        let call = async || self.control().await?.call(Method::POST, path, admission).await;
+        persist_for(time, || within(limit, call())).await
+    }
+
     /// `upload` gives a service's first node what it starts from. It is called whenever that node asks.
     pub(super) async fn start(
         &self,
@@ -120,11 +131,7 @@ impl Cluster {
         admission: &Admission,
         watch: impl AsyncFnOnce(Vec<Service>) -> Result<()>,
     ) -> Result<()> {
-        let time = RETRY_FOR + TIME_TO_ADMIT * admission.services.len() as u32;
-        let limit = CALL_TIMEOUT + TIME_TO_VET * admission.services.len() as u32;
-        let call = async || self.control().await?.call(Method::POST, "/v1/services", admission).await;
-        let admitted = persist_for(time, || within(limit, call()));
-        let work = async { watch(admitted.await?).await };
+        let work = async { watch(self.submit("/v1/services", admission).await?).await };
         self.attend(admission.command, work).await
     }
 

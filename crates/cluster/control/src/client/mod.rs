@@ -27,6 +27,7 @@ mod secrets;
 mod sites;
 mod specs;
 mod staging;
+mod stops;
 mod survey;
 mod titles;
 mod trees;
@@ -51,6 +52,7 @@ pub use revisions::FailedStart;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use sites::Origin;
+pub use stops::StopTroubles;
 pub use survey::Survey;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -85,12 +87,10 @@ pub struct Cluster {
     pub patience: Duration,
     /// Is told how far nodes have come with copying system files, while a call waits for that.
     pub show_system_files: fn(Option<u8>),
-    /// Is told of each program that a change has had to end with `SIGKILL`.
-    pub show_kill: fn(wire::ServiceName),
-    /// With what has become of a service's `--stop-cmd`.
-    pub show_failed_stop: fn(wire::ServiceName, &str),
     /// Is given the rest of a sentence about a service.
     pub show_note: fn(wire::ServiceName, &str),
+    /// Whether a service without a majority may be read.
+    pub accepts_loss: bool,
     trusted: Vec<NodeId>,
 }
 
@@ -112,9 +112,8 @@ impl Cluster {
             home: home.clone(),
             patience: launch::STUCK_AFTER,
             show_system_files: |_| {},
-            show_kill: |_| {},
-            show_failed_stop: |_, _| {},
             show_note: |_, _| {},
+            accepts_loss: false,
             trusted: Vec::new(),
         }
     }

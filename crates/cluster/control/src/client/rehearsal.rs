@@ -10,10 +10,11 @@ use futures::stream::FuturesUnordered;
 use image::BlobStore;
 use image::listing::unstow;
 use model::ServiceSpec;
-use operations::{Outcome, RELEASE_HOLDS, TAKES_KEEP, TAKES_RELEASE, WAS_WRITTEN, WOULD_BE_DELETED};
+use operations::{
+    IS_BEING_WRITTEN, Outcome, RELEASE_HOLDS, TAKES_KEEP, TAKES_RELEASE, WAS_WRITTEN, WOULD_BE_DELETED,
+};
 use state::ContentHash;
 use tokio::time::sleep;
-use wire::NodeId;
 
 use super::replicas::{SLOW_TIMEOUT, best_first};
 use super::{Cluster, within};
@@ -101,11 +102,6 @@ impl Cluster {
 }
 
 impl Fleet {
-    /// A change of files is judged by the primary, which any of a service's nodes may be by then.
-    pub fn node_without_guards(&self, service: &Service) -> Option<NodeId> {
-        service.holders().find(|node| self.nodes.get(node).is_some_and(|it| !it.versions.guards_files()))
-    }
-
     /// Whether a service's program may have memory to lose.
     pub fn may_be_running(&self, service: &Service) -> bool {
         let health = self.health(service);
@@ -143,6 +139,10 @@ fn explain(lines: &[String]) -> Option<String> {
         true if line.ends_with(WAS_WRITTEN) => Some(
             "\nName a written file, or a folder above it, with --keep to leave it as it is. --overwrite with the \
              file's own path deletes for good all that the program has written to it.",
+        ),
+        true if line.ends_with(IS_BEING_WRITTEN) => Some(
+            "\nNo option changes such a file under a running program: `understudy stop` the service first, or have the \
+             update restart it, with --reload-path none and --allow-restart.",
         ),
         true if [TAKES_RELEASE, TAKES_KEEP, RELEASE_HOLDS].iter().any(|it| line.contains(it)) => None,
         true => Some(

@@ -12,6 +12,7 @@ use model::{Details, ServiceSpec, Surviving, Trust};
 use wire::{NodeId, ServiceName};
 
 use super::resuming::resume;
+use super::survey::FAILOVER;
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
@@ -98,9 +99,8 @@ impl Cluster {
     async fn open_files(&self, name: ServiceName, path: &str) -> Result<(Source, Body)> {
         let (mut failed, mut last_failure) = (Vec::new(), None);
         for _ in 0..MOST_TRIES {
-            let survey = self.survey_to_read(name).await?;
+            let (survey, source) = self.source_to_read(name).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            let source = self.source(fleet, service).await?;
             let (node, files) = match source {
                 _ if failed.ends_with(&[source, source]) => break,
                 Source::Primary(node) => (node, "files"),
@@ -133,6 +133,25 @@ impl Cluster {
             if !fleet.is_alive(node) && primary.is_some_and(|primary| primary != node) {
                 return;
             }
+        }
+    }
+
+    /// A copy without a majority may lack answers. Unless that is accepted, this waits out a failover, and then fails.
+    pub(super) async fn source_to_read(&self, name: ServiceName) -> Result<(Survey, Source)> {
+        let began = tokio::time::Instant::now();
+        loop {
+            let (is_last, survey) = (began.elapsed() > FAILOVER, self.survey_to_read(name).await?);
+            match self.source(&survey.fleet, survey.service(name)?).await? {
+                Source::BestCopy { node, among } if !self.accepts_loss && self.trusted.is_empty() => {
+                    anyhow::ensure!(
+                        !is_last,
+                        "{name} has no majority, and the best copy of {among} that answered, on {node}, may lack its last \
+                     answers: see `understudy recover {name}`. --accept-loss reads that copy all the same"
+                    )
+                }
+                source => return Ok((survey, source)),
+            }
+            tokio::time::sleep(POLL).await;
         }
     }
 

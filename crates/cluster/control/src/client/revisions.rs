@@ -8,20 +8,19 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
-use model::{Exit, Intent, ProgramState, ServiceSpec};
+use model::{Condition, Exit, Intent, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
 use super::rehearsal::files_to_send;
-use super::{CALL_TIMEOUT, Cluster, POLL, Stock, persist, within};
-use crate::api::{Change, Revision};
+use super::{CALL_TIMEOUT, Cluster, POLL, Stock, StopTroubles, persist, within};
+use crate::api::{Change, Course, Previous, Revision};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
-use crate::health::{Health, State};
+use crate::health::State;
 
 /// How long a primary may take, beyond the program's grace.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
-const USUAL_GRACE: Duration = Duration::from_secs(10);
 /// How long a removal waits for a primary, where there are enough copies to elect one.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 /// And for a gateway, which may only be restarting.
@@ -30,6 +29,7 @@ const PAST_ANY_LOG: u64 = 1 << 56;
 const LINES_SHOWN: usize = 15;
 const SPECS_ON_A_CONNECTION: usize = 64;
 const CONNECTIONS_AT_ONCE: usize = 8;
+const TRIED_AT_ONCE: usize = 100;
 
 /// The error of a change that was made, and whose program then failed at once.
 #[derive(Debug)]
@@ -69,8 +69,8 @@ impl Cluster {
         fetches.buffer_unordered(CONNECTIONS_AT_ONCE).try_concat().await
     }
 
-    /// Returns once the change is made, and a program that it has started has not failed at once. From when
-    /// it is recorded, it goes on whatever becomes of the caller. An update's new files are in `blobs`.
+    /// Returns once the change is made, and a program that it has started or reloaded has not failed at once. From
+    /// when it is recorded, it goes on whatever becomes of the caller. An update's new files are in `blobs`.
     pub async fn change(
         &self,
         fleet: &Fleet,
@@ -78,6 +78,23 @@ impl Cluster {
         change: Change,
         asked_grace: Option<Duration>,
         blobs: &BlobStore,
+    ) -> Result<StopTroubles> {
+        let mut troubles = StopTroubles::default();
+        let outcome = self.make_change((fleet, service), change, asked_grace, blobs, &mut troubles).await;
+        match (outcome, troubles.0.is_empty()) {
+            (Ok(()), _) => Ok(troubles),
+            (Err(error), true) => Err(error),
+            (Err(error), false) => Err(error.context(troubles.0.join("\n") + "\nand then")),
+        }
+    }
+
+    async fn make_change(
+        &self,
+        (fleet, service): (&Fleet, &Service),
+        change: Change,
+        asked_grace: Option<Duration>,
+        blobs: &BlobStore,
+        troubles: &mut StopTroubles,
     ) -> Result<()> {
         fleet.require_latest(service)?;
         let (made, finished) = match fleet.health(service) {
@@ -96,7 +113,7 @@ impl Cluster {
         let (mut are_new, mut replacement) = (false, None);
         if let Change::Update { spec, .. } = &change {
             let old = self.spec(&service.spec).await?;
-            if old.option_of_protocol_7().is_none() {
+            if old.option_of_protocol_8().is_none() {
                 self.require_saved_options(name, spec).await?;
             }
             are_new = old.program.files() != spec.program.files();
@@ -116,18 +133,32 @@ impl Cluster {
         {
             bail!("{name} is left as it is, since its update is refused:{objections}");
         }
-        let (log_end, reserve) =
-            (self.log_page(fleet, service, PAST_ANY_LOG).await.map_or(0, |logs| logs.end), service.reserve);
+        let log_end = self.log_page(fleet, service, PAST_ANY_LOG).await.map_or(0, |logs| logs.end);
         if replacement.is_some() || matches!(change, Change::Stop | Change::Restart) {
             self.mark_present(fleet, service).await;
         }
-        let grace = grace_for(service, finished, asked_grace);
+        let next = replacement.as_ref().map(|(_, new)| &***new);
+        let grace = self.grace_for((fleet, service), finished, asked_grace, next).await;
+        let (mut retraction, mut restarts_before) = (None, None);
+        if let Some((old, new)) = &replacement {
+            let course = Course::Retraction(self.previous(service).await);
+            retraction = Some(Change::update(old.clone(), service.reserve, course));
+            if old.same_program(new)
+                && !matches!(change, Change::Update { course: Course::Retraction(_), .. })
+            {
+                let now = self.survey(Scope::Service(name)).await?.fleet;
+                if now.may_be_running(service) {
+                    restarts_before = Some(self.restarts_so_far(&now, service).await);
+                }
+            }
+        }
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
         let has_started = intent.run > service.intent.run && !intent.stopped;
+        // Only a program that has been started or reloaded is on probation.
+        let forgiven_restarts = has_started.then_some(0).or(restarts_before);
 
-        let (began, mut running_since) = (Instant::now(), None);
-        let (mut told_until, mut id) = (finished, service.id);
+        let (began, mut running_since, mut id) = (Instant::now(), None, service.id);
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.same_service(service)?);
@@ -135,7 +166,7 @@ impl Cluster {
                 stock.nodes.clear();
             }
             let health = fleet.health(service);
-            told_until = self.show_stop(name, &health, told_until);
+            troubles.note(name, &health, finished, intent.grace);
             let stretch = if health.is_serving() { Intent::MOST_STRETCH } else { 1 };
             // Only a primary with a majority knows that a program needs no start.
             let was_to_start = matches!(change, Change::Start) && !has_started;
@@ -143,8 +174,8 @@ impl Cluster {
                 let is_ours = matches!(change, Change::Update { .. }) && service.intent == intent;
                 if let Some(reason) = health.refused_files().filter(|_| is_ours) {
                     let refusal = format!("{name} runs on as it was, since it {reason}");
-                    if let Some((old, _)) = replacement {
-                        self.go_back(fleet, service, old, reserve, blobs).await.context(refusal.clone())?;
+                    if let Some(retraction) = retraction {
+                        self.go_back(fleet, service, retraction, blobs).await.context(refusal.clone())?;
                     }
                     bail!(refusal);
                 }
@@ -152,28 +183,34 @@ impl Cluster {
                 let reason = match health.program() {
                     // The control plane can't know that in time, so it leaves the start to this.
                     ProgramState::Exited(_) if was_to_start && service.intent == intent => {
-                        return Box::pin(self.change(fleet, service, Change::Restart, asked_grace, blobs))
-                            .await;
+                        let restart =
+                            self.make_change((fleet, service), Change::Restart, asked_grace, blobs, troubles);
+                        return Box::pin(restart).await;
                     }
                     ProgramState::Exited(exit)
                         if matches!(change, Change::Update { .. }) && exit.is_not_updated() =>
                     {
-                        if let Some((old, new)) = replacement.take()
+                        if let Some(((_, new), retraction)) = replacement.take().zip(retraction.take())
                             && service.intent == intent
                             && let Ok(Some(objections)) = self.objections(fleet, service, new).await
                         {
                             let refusal = format!("{name} wrote as it stopped, so its update is refused");
-                            self.go_back(fleet, service, old, reserve, blobs)
-                                .await
-                                .context(refusal.clone())?;
+                            self.go_back(fleet, service, retraction, blobs).await.context(refusal.clone())?;
                             bail!("{refusal}, and it has its old options again:{objections}");
                         }
                         Some(exit.reason.as_str())
                     }
-                    _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
+                    _ if forgiven_restarts.is_none() || service.intent.revision > intent.revision => {
+                        return Ok(());
+                    }
                     ProgramState::Exited(Exit { status: 0, .. }) => return Ok(()),
                     ProgramState::Exited(exit) => Some(exit.reason.as_str()),
-                    ProgramState::Running { restarts: 1.. } => Some("ended as soon as it had started"),
+                    ProgramState::Running { restarts } if Some(*restarts) > forgiven_restarts => {
+                        match has_started {
+                            true => Some("ended as soon as it had started"),
+                            false => Some("ended as soon as it had its new files, and was started again"),
+                        }
+                    }
                     _ if running_since.get_or_insert_with(Instant::now).elapsed() >= probation => {
                         return Ok(());
                     }
@@ -193,26 +230,48 @@ impl Cluster {
         }
     }
 
-    /// Tells what went wrong with a stop that a revision after `told_until` has begun. Gives the last that is told of.
-    fn show_stop(&self, name: wire::ServiceName, health: &Health, told_until: u64) -> u64 {
-        let failure = health.failed_stop().filter(|it| it.revision > told_until);
-        let failed = failure.inspect(|it| (self.show_failed_stop)(name, &it.what)).map(|it| it.revision);
-        let killed = health.killed_by().filter(|it| *it > told_until).inspect(|_| (self.show_kill)(name));
-        killed.max(failed).unwrap_or(told_until)
+    /// Those that are not to be held against an update which comes now. A program that keeps ending is due one more.
+    pub async fn restarts_so_far(&self, fleet: &Fleet, service: &Service) -> u32 {
+        let health = fleet.health(service);
+        let &ProgramState::Running { restarts } = health.program() else { return 0 };
+        let is_due = *health.condition() != Condition::Healthy
+            && self.primarys_details(fleet, service).await.is_some_and(|it| it.has_just_ended);
+        restarts + u32::from(is_due)
+    }
+
+    /// What `update --undo` would go back to. The next update has etcd forget it.
+    async fn previous(&self, Service { history, .. }: &Service) -> Option<Box<Previous>> {
+        let spec = self.spec(history.previous_spec.as_ref()?).await.ok()?;
+        Some(Box::new(Previous { spec, reserve: history.previous_reserve, is_undone: history.is_undone }))
     }
 
     async fn go_back(
         &self,
         fleet: &Fleet,
         service: &Service,
-        spec: ServiceSpec,
-        reserve: u64,
+        change: Change,
         blobs: &BlobStore,
     ) -> Result<()> {
-        if let Some(listing) = spec.program.listing {
+        if let Change::Update { spec, .. } = &change
+            && let Some(listing) = spec.program.listing
+        {
             self.fetch_blob(fleet, service, listing, blobs).await?;
         }
-        Box::pin(self.change(fleet, service, Change::update(spec, reserve), None, blobs)).await
+        Box::pin(self.change(fleet, service, change, None, blobs)).await?.require_none()
+    }
+
+    /// Gives the place of the first of these updates that the control plane would refuse, and why. It changes nothing.
+    pub async fn try_updates(&self, updates: &[(&Service, Change)]) -> Result<Option<(usize, String)>> {
+        for (number, part) in updates.chunks(TRIED_AT_ONCE).enumerate() {
+            let revisions =
+                part.iter().map(|(it, change)| (it.id, revision(it, change.clone(), Duration::ZERO)));
+            let refusal: Option<(usize, String)> =
+                self.ask_if_offered(Method::POST, "/v1/trials/updates", &Vec::from_iter(revisions)).await?;
+            if let Some((place, why)) = refusal.filter(|(place, _)| *place < part.len()) {
+                return Ok(Some((number * TRIED_AT_ONCE + place, why)));
+            }
+        }
+        Ok(None)
     }
 
     /// Only its nodes know whether etcd has a service's latest record. A change to an older one would get a
@@ -249,7 +308,8 @@ impl Cluster {
         fleet: &Fleet,
         services: &[&Service],
         grace: Option<Duration>,
-    ) -> Result<Vec<wire::ServiceId>> {
+    ) -> Result<(Vec<wire::ServiceId>, StopTroubles)> {
+        let mut troubles = StopTroubles::default();
         let (mut stopping, mut finished) = (Vec::new(), BTreeMap::new());
         let is_forced = grace == Some(Duration::ZERO);
         let patience = Instant::now() + if is_forced { Duration::ZERO } else { ELECTION_TIMEOUT };
@@ -259,7 +319,7 @@ impl Cluster {
             let fleet = if is_settled { fleet } else { &self.await_election(service, patience).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
             finished.insert(service.id, fleet.health(service).revision());
-            let grace = grace_for(service, finished[&service.id], grace);
+            let grace = self.grace_for((fleet, service), finished[&service.id], grace, None).await;
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
@@ -296,9 +356,12 @@ impl Cluster {
                     .is_none_or(|now| fleet.health(now).revision() >= it.intent.revision)
             };
             for service in stopping.extract_if(.., has_ended) {
-                if !service.intent.grace.is_zero() {
-                    self.show_stop(service.name, &fleet.health(&service), finished[&service.id]);
-                }
+                troubles.note(
+                    service.name,
+                    &fleet.health(&service),
+                    finished[&service.id],
+                    service.intent.grace,
+                );
                 self.remove(service.id).await?;
             }
             if is_forced || !stopping.iter().all(|it| fleet.health(it).awaits_gateway()) {
@@ -317,7 +380,15 @@ impl Cluster {
             }
             sleep(POLL / 4).await;
         }
-        Ok(stopping.iter().map(|it| it.id).collect())
+        for it in &stopping {
+            troubles.note(
+                it.name,
+                &self.fleet(Scope::Service(it.name)).await?.health(it),
+                finished[&it.id],
+                it.intent.grace,
+            );
+        }
+        Ok((stopping.iter().map(|it| it.id).collect(), troubles))
     }
 
     /// For a service that seems not to serve. Its primary may have lost only etcd, or a failover be under way.
@@ -346,9 +417,8 @@ impl Cluster {
     }
 
     async fn record(&self, service: &Service, change: Change, grace: Duration) -> Result<Option<Service>> {
-        let (token, after) = (rand::random(), service.intent.revision);
-        let revision = Revision { token, after, change, grace, knows_all_options: true };
-        self.decide(Method::PATCH, &format!("/v1/services/{}", service.id), &revision).await
+        self.decide(Method::PATCH, &format!("/v1/services/{}", service.id), &revision(service, change, grace))
+            .await
     }
 
     async fn explain_failure(
@@ -361,6 +431,9 @@ impl Cluster {
     ) -> anyhow::Error {
         let name = service.name;
         let advice = match change {
+            Change::Update { course: Course::Undo | Course::Retraction(_), .. } => {
+                "Its own files are as it left them. To have what was undone after all, give that update again.".to_owned()
+            }
             Change::Update { spec, .. } => {
                 let but = if spec.overrides.overwrite.is_empty() {
                     ""
@@ -379,12 +452,15 @@ impl Cluster {
         anyhow!(FailedStart { reason: reason.to_owned(), message })
     }
 
-    /// A sentence with the end of what the program has written since an operator last started it, if there is any.
+    /// A sentence with the end of what the program has written since an operator last started or reloaded it, if there is any.
     pub async fn last_words(&self, fleet: &Fleet, service: &Service, log_from: u64) -> String {
         let output = self.logs(fleet, service, log_from).await.map(|logs| logs.bytes).unwrap_or_default();
         let output = String::from_utf8_lossy(&output);
         // What comes before the node's own line about the start is the old program's farewell.
-        let (_, output) = output.rsplit_once("understudy: the program starts again\n").unwrap_or_default();
+        let after = |remark| Some(output.rsplit_once(&format!("understudy: the program {remark}\n"))?.1);
+        let output =
+            ["starts again", "has new files"].into_iter().filter_map(after).min_by_key(|it| it.len());
+        let output = output.unwrap_or_default();
         let lines = Vec::from_iter(output.lines().filter(|line| !line.contains("understudy: ")));
         match &lines[lines.len().saturating_sub(LINES_SHOWN)..] {
             [] => String::new(),
@@ -393,9 +469,8 @@ impl Cluster {
     }
 }
 
-/// The sooner of two deadlines counts, so only a grace that was asked for may be less than that of a change
-/// which is still under way.
-fn grace_for(service: &Service, finished: u64, asked: Option<Duration>) -> Duration {
-    let is_under_way = finished < service.intent.revision;
-    asked.unwrap_or(if is_under_way { service.intent.grace.max(USUAL_GRACE) } else { USUAL_GRACE })
+fn revision(service: &Service, change: Change, grace: Duration) -> Revision {
+    let (token, after, protocol) =
+        (rand::random(), service.intent.revision, wire::Protocol::newest().version);
+    Revision { token, after, change, grace, knows_all_options: true, protocol }
 }

@@ -18,17 +18,21 @@ impl Cluster {
         self.get_if_offered("/v1/reference-keys").await
     }
 
-    /// A control daemon of release 0.3 would drop an option that it doesn't know, and report success.
-    pub(super) async fn require_saved_options(
+    /// Whether a spec may have the options of this release. A daemon of the last would drop them, and report success.
+    pub async fn saves_all_options(&self) -> Result<bool> {
+        self.get_if_offered("/v1/options").await
+    }
+
+    pub async fn require_saved_options(
         &self,
         name: model::ServiceName,
         spec: &model::ServiceSpec,
     ) -> Result<()> {
-        let Some(option) = spec.option_of_protocol_7() else { return Ok(()) };
+        let Some(option) = spec.option_of_protocol_8() else { return Ok(()) };
         anyhow::ensure!(
-            !self.reference_keys().await?.is_empty(),
-            "{name} can't have {option} yet, since a control daemon of release 0.3 would drop it: upgrade and start \
-             every control daemon first"
+            self.saves_all_options().await?,
+            "{name} can't have {option} yet, since release 0.4 would drop it: upgrade every control daemon and node \
+             first, and `understudy forget` those that are gone"
         );
         Ok(())
     }
@@ -55,9 +59,18 @@ impl Cluster {
         )
     }
 
-    /// A control daemon from before 0.4 refuses these calls.
     async fn get_if_offered<T: DeserializeOwned + Default>(&self, path: &str) -> Result<T> {
-        persist(async || match self.call(Method::GET, path, &()).await {
+        self.ask_if_offered(Method::GET, path, &()).await
+    }
+
+    /// For a call that only a control daemon of an earlier release refuses.
+    pub(super) async fn ask_if_offered<T: DeserializeOwned + Default>(
+        &self,
+        method: Method,
+        path: &str,
+        request: &impl serde::Serialize,
+    ) -> Result<T> {
+        persist(async || match self.call(method.clone(), path, request).await {
             Err(Failure::Refused(_)) => Ok(T::default()),
             outcome => outcome,
         })

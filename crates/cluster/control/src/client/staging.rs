@@ -7,7 +7,7 @@ use axum::http::Method;
 use image::BlobStore;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, POLL, persist};
+use super::{Cluster, POLL, StopTroubles, persist};
 use crate::api::{Change, check_known_options};
 use crate::fleet::{Fleet, Scope, Service};
 
@@ -22,11 +22,10 @@ impl Cluster {
         service: &Service,
         grace: Option<Duration>,
         blobs: &BlobStore,
-    ) -> Result<()> {
+    ) -> Result<StopTroubles> {
         let (name, mut spec) = (service.name, self.spec(&service.spec).await?);
         spec.program.is_staged = true;
         check_known_options(fleet, service, &spec).map_err(anyhow::Error::msg)?;
-        self.require_saved_options(name, &spec).await?;
         persist(async || {
             self.call::<Fleet>(Method::POST, "/v1/fleet", &Scope::Service(name))
                 .await?
@@ -34,11 +33,13 @@ impl Cluster {
                 .require_staging(name)
         })
         .await?;
+        let mut troubles = StopTroubles::default();
         if !service.is_staged() {
-            self.change(fleet, service, Change::Stop, grace, blobs).await?;
+            troubles = self.change(fleet, service, Change::Stop, grace, blobs).await?;
         }
         let survey = self.survey(Scope::Service(name)).await?;
-        self.change(&survey.fleet, survey.same_service(service)?, Change::Stage, grace, blobs).await?;
+        let staged = self.change(&survey.fleet, survey.same_service(service)?, Change::Stage, grace, blobs);
+        troubles.0.extend(staged.await?.0);
         let began = Instant::now();
         loop {
             let fleet = self.fleet(Scope::Service(name)).await?;
@@ -46,7 +47,7 @@ impl Cluster {
             let Some(now) = now else {
                 anyhow::bail!("{name} has been started or removed by another command")
             };
-            let Some(gateways) = fleet.announcers.get(&now.id) else { return Ok(()) };
+            let Some(gateways) = fleet.announcers.get(&now.id) else { return Ok(troubles) };
             ensure!(
                 began.elapsed() < TIME_TO_WITHDRAW,
                 "{name} is staged, but {} may still announce {}: bring it back, or stop it and `understudy forget` it. \

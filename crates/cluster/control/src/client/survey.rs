@@ -25,7 +25,7 @@ use crate::https::{Failure, cut_to_size};
 use crate::kept_file::JsonFile;
 use crate::status::UNCONFIRMED;
 
-const FAILOVER: Duration = Duration::from_secs(3);
+pub(super) const FAILOVER: Duration = Duration::from_secs(3);
 const MAX_TO_ASK: usize = 32;
 const MAX_SECOND_LOOKS: usize = MAX_TO_ASK / 4;
 /// A live node on a busy machine can take most of a second, and must not be shown as down for that.

@@ -68,6 +68,12 @@ pub fn claimed(mirror: &Mirror) -> BTreeMap<Ipv4Addr, Claimants> {
     all
 }
 
+/// See [`crate::fleet::Fleet::lost`].
+pub fn lost(mirror: &Mirror) -> BTreeMap<Ipv4Addr, String> {
+    let believed = claimed(mirror).into_iter().filter(|(_, claimants)| claimants.are_believed());
+    believed.map(|(address, claimants)| (address, claimants.explain(address))).collect()
+}
+
 /// Why nothing can be decided until another machine is heard. It may be about to speak.
 pub fn awaited(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Option<String> {
     let routed = mirror.still_routed();

@@ -142,10 +142,8 @@ fn place(
         takeover
             .map_or(Ok(()), |it| mirror.ledger(it.site, *name).admit(*name, it))
             .map_err(Failure::Refused)?;
-        if contents.program.is_staged || contents.standby.is_some() {
-            fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
-            fleet.require_site(*name, contents.standby).map_err(Failure::Refused)?;
-        }
+        fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
+        fleet.require_site(*name, contents.standby).map_err(Failure::Refused)?;
         if contents.program.is_staged {
             api.parts.borrow().with_gateways(&fleet.gateways).require_staging(*name)?;
         } else if old.is_some_and(Service::is_staged) {

@@ -27,6 +27,8 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/services", post(admission::admit))
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
         .route("/v1/trials", post(admission::try_out))
+        .route("/v1/trials/updates", post(revisions::try_out))
+        .route("/v1/options", get(revisions::saves_all_options))
         .route("/v1/sites", post(sites::add))
         .route("/v1/takeovers", delete(sites::undo))
         .route("/v1/verdicts", post(super::probations::judge))
@@ -65,13 +67,16 @@ async fn fleet_for(
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
     let view = api.view().await?;
     let scope = scope.map_or(Scope::All, |scope| scope.0);
-    let fleet = api.fleet(&view, scope);
-    if !fleet.services.is_empty() {
-        return Ok(Json(fleet));
+    let mut fleet = api.fleet(&view, scope);
+    if fleet.services.is_empty() {
+        // A service that etcd has just lost must not pass for removed.
+        view.await_reports().await;
+        fleet = api.fleet(&view, scope);
     }
-    // A service that etcd has just lost must not pass for removed.
-    view.await_reports().await;
-    Ok(Json(api.fleet(&view, scope)))
+    if scope == Scope::All {
+        fleet.lost = super::addresses::lost(&view.mirror.borrow());
+    }
+    Ok(Json(fleet))
 }
 
 async fn announce(State(api): State<Api>, Json(command): Json<CommandId>) -> Result<Json<()>, Failure> {

@@ -31,13 +31,15 @@ pub(super) fn follow(before: &Service, old: Option<&ServiceSpec>, change: &Chang
     let current = service.history.probation.as_mut().filter(|it| it.spec == before.spec);
     match (change, current) {
         (Change::Update { probation: Some(new), .. }, _) => service.history.probation = Some(new.clone()),
-        // A new label mends nothing, and nor does a path that is named, an archive or a standby.
+        // A new label mends nothing, and nor does a path that is named, a grace, an archive or a standby.
         (Change::Update { spec, .. }, Some(current))
             if old.is_some_and(|old| {
                 let (labels, named_paths) = (old.labels.clone(), old.named_paths.clone());
                 *old == ServiceSpec {
                     labels,
                     named_paths,
+                    reload_paths: old.reload_paths.clone(),
+                    grace: old.grace,
                     archive: old.archive,
                     standby: old.standby,
                     ..(**spec).clone()

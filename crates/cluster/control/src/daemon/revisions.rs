@@ -1,5 +1,6 @@
 //! Operators' changes to a service that exists. They are only recorded here: its primary carries them out.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use axum::Json;
@@ -9,8 +10,8 @@ use model::{RecordState, Replicas, ServiceId, ServiceSpec};
 use super::api::Api;
 use super::changes::Changes;
 use super::mirror::Mirror;
-use crate::api::{Change, Revision, check_fixed_options, check_known_options};
-use crate::fleet::{Placement, Service, SpecDigest};
+use crate::api::{Change, Course, Revision, check_fixed_options, check_known_options};
+use crate::fleet::{History, Placement, Service, SpecDigest};
 use crate::https::Failure;
 use crate::placement::{Planner, TIME_TO_KILL};
 use crate::time::Time;
@@ -54,6 +55,40 @@ pub async fn revise(
     revised.await.map(Json)
 }
 
+/// Answers with the place of the first that [`revise`] would refuse, and why. It changes nothing.
+pub async fn try_out(
+    State(api): State<Api>,
+    Json(revisions): Json<Vec<(ServiceId, Revision)>>,
+) -> Result<Json<Option<(usize, String)>>, Failure> {
+    let (view, mut specs) = (api.view().await?, BTreeMap::new());
+    for (id, _) in &revisions {
+        let digest = view.mirror.borrow().fleet.services.get(id).map(|service| service.spec.clone());
+        if let Some(digest) = digest.filter(|it| !specs.contains_key(it)) {
+            specs.insert(digest.clone(), view.spec(&digest).await?);
+        }
+    }
+    let first = view.rehearse(|mirror, changes| {
+        revisions.iter().enumerate().find_map(|(place, (id, revision))| {
+            let Some(service) = mirror.fleet.services.get(id) else {
+                return Some((place, Failure::refused("it has just been removed")));
+            };
+            let current = specs.get(&service.spec).and_then(Option::as_ref);
+            Some((place, apply(mirror, service, current, revision, changes).err()?))
+        })
+    });
+    match first.await {
+        None => Ok(Json(None)),
+        Some((place, Failure::Refused(why))) => Ok(Json(Some((place, why)))),
+        Some((_, failure)) => Err(failure),
+    }
+}
+
+/// Whether every node has all of a spec's fields. A control daemon that lacks some doesn't know this call.
+pub async fn saves_all_options(State(api): State<Api>) -> Result<Json<bool>, Failure> {
+    let view = api.view().await?;
+    Ok(Json(view.mirror.borrow().fleet.nodes.values().all(|it| it.versions.knows_all_options())))
+}
+
 fn apply(
     mirror @ Mirror { fleet, .. }: &Mirror,
     before: &Service,
@@ -95,11 +130,11 @@ fn apply(
         }
         Change::Stop => intent.stopped = true,
         Change::Remove => (intent.stopped, service.history.remove_by) = (true, Some(removal_due(grace))),
-        Change::Update { spec, reserve, .. } => {
+        Change::Update { spec, reserve, course, .. } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
-            if let Some(option) = current.option_of_protocol_7().filter(|_| !revision.knows_all_options) {
+            if let Some(option) = current.option_of_protocol_8().filter(|_| revision.protocol < 8) {
                 return Err(Failure::Refused(format!(
-                    "{name} is left as it is, since this command would drop its {option}: use that of release 0.4 or later"
+                    "{name} is left as it is, since this command would drop its {option}: use that of release 0.5 or later"
                 )));
             }
             check_fixed_options(fleet, before, current, spec).map_err(Failure::Refused)?;
@@ -126,8 +161,17 @@ fn apply(
                 service.placement.generation += 1;
             }
             if (&service.spec, service.reserve) != (&before.spec, before.reserve) {
-                service.history.previous_spec = Some(before.spec.clone());
-                service.history.previous_reserve = Some(before.reserve);
+                let History { previous_spec, previous_reserve, is_undone, .. } = &mut service.history;
+                (*previous_spec, *previous_reserve, *is_undone) = match course {
+                    Course::Retraction(Some(previous)) => {
+                        let digest = SpecDigest::of(&previous.spec);
+                        changes.put_spec(&digest, &previous.spec).map_err(Failure::refused)?;
+                        (Some(digest), previous.reserve, previous.is_undone)
+                    }
+                    _ => {
+                        (Some(before.spec.clone()), Some(before.reserve), !matches!(course, Course::Forward))
+                    }
+                };
                 changes.put_spec(&service.spec, spec).map_err(Failure::refused)?;
             }
         }

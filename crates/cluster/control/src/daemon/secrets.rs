@@ -1,4 +1,4 @@
-//! Operators' calls about secrets. Only etcd's copy changes here: a command brings it to the services that use it.
+//! Operators' calls about secrets. Only etcd's copy changes here: a command has brought it to the services that use it.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,6 @@ use crate::https::Failure;
 use crate::keyring::UnknownKey;
 use crate::secret::{self, NewSecret, Secret};
 use crate::store::{self, keys};
-use crate::time::Time;
 
 /// One whose key is lost counts as missing, and can be set again.
 fn open(view: &View, key: &str, sealed: &[u8]) -> Result<Option<Secret>, Failure> {
@@ -59,8 +58,10 @@ pub async fn set(State(api): State<Api>, Json(new): Json<NewSecret>) -> Result<J
     if let Some(same) = earlier.as_ref().filter(|it| it.contents == new.contents) {
         return Ok(Json(same.version));
     }
-    let time = Time::now().0.max(earlier.map_or(0, |it| it.version.time + 1));
-    let secret = Secret { version: SecretVersion { time, salt: rand::random() }, contents: new.contents };
+    let earlier = earlier.map(|it| it.version);
+    let version =
+        new.version.filter(|it| Some(*it) > earlier).unwrap_or_else(|| secret::version_after(earlier));
+    let secret = Secret { version, contents: new.contents };
     let write = TxnOp::put(name.as_str(), key.seal(&name, secret.encode()), None);
     let written = view.session.transact(vec![store::unchanged(&name, revision)], vec![write]).await?;
     written

@@ -48,6 +48,17 @@ impl Fleet {
         Ok(())
     }
 
+    /// For a command that answers for all services, or picks among them. etcd may lack some, or have older options.
+    pub fn require_all(&self) -> Result<()> {
+        let behind = self.ahead.iter().filter(|(id, _)| self.is_behind_on(**id));
+        if let Some(held) = behind.flat_map(|(_, ahead)| ahead.values()).next() {
+            bail!("can't tell which services there are. {}: {ADVICE}", held.name);
+        } else if let Some((address, why)) = self.lost.first_key_value() {
+            bail!("can't tell which services there are, since etcd lacks the one at {address}: {why}");
+        }
+        Ok(())
+    }
+
     /// What other records say against a service's, and what settles that.
     pub fn explain_dispute(&self, &Service { id, name, .. }: &Service) -> Option<String> {
         Some(match self.disputes.get(&id)? {

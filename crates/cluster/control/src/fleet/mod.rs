@@ -55,6 +55,9 @@ pub struct Fleet {
     /// Nor is this, which follows from the reports.
     #[serde(default)]
     pub ahead: BTreeMap<ServiceId, ahead::Ahead>,
+    /// Nor is this: the addresses at which machines remember a service that etcd lacks, each with what to do about it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost: BTreeMap<std::net::Ipv4Addr, String>,
     /// Nor is this: what each recovery waits for, in words.
     #[serde(default)]
     pub recoveries: BTreeMap<ServiceId, String>,
@@ -211,6 +214,7 @@ impl Fleet {
             controller: self.controller.clone(),
             parts: self.parts.clone(),
             successors: self.successors.clone(),
+            lost: self.lost.clone(),
             recoveries: self.recoveries.clone(),
             announcers: self.announcers.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
@@ -274,7 +278,7 @@ impl Fleet {
 
     /// A service may come to any node, and one that dropped an option would act without it.
     pub fn require_known_options(&self, name: ServiceName, spec: &model::ServiceSpec) -> Result<(), String> {
-        let Some(option) = spec.option_of_protocol_7() else { return Ok(()) };
+        let Some(option) = spec.option_of_protocol_8() else { return Ok(()) };
         match self.nodes.iter().find(|(_, it)| !it.versions.knows_all_options()) {
             None => Ok(()),
             Some((node, _)) => Err(format!(

@@ -14,6 +14,9 @@ pub struct Probation {
     pub was_server: bool,
     /// The restarts that its present run had before.
     pub restarts: u32,
+    /// Whether its program was unwell before, and has gone on. Only its end then speaks against the update.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_unwell: bool,
     /// Those that it had before, by which the rollout may have picked it.
     pub labels: Labels,
 }

@@ -78,6 +78,9 @@ pub struct History {
     /// And the reserve that went with it, if that is on record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_reserve: Option<u64>,
+    /// Whether that spec is one that has been undone, and so is no place to go back to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_undone: bool,
     /// Of the last update that a rollout has watched.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub probation: Option<super::Probation>,

@@ -101,7 +101,8 @@ struct Restart {
 
 impl Restart {
     fn new(now: Moment, spec: &ServiceSpec) -> Self {
-        Self { signal_at: spec.stop_command.is_some().then(|| now + GRACE / 2), kill_at: Some(now + GRACE) }
+        let grace = spec.grace.unwrap_or(GRACE);
+        Self { signal_at: spec.stop_command.is_some().then(|| now + grace / 2), kill_at: Some(now + grace) }
     }
 }
 

@@ -103,8 +103,10 @@ impl Service {
                     crate::freeing::note_rehearsal(primary, &new.program);
                 }
                 Box::new(move || {
-                    let rehearse =
-                        |old: &Setup, image| Ok(sandbox::rehearse(old, &new, spec.file_rules(), &image)?);
+                    let rehearse = |old: &Setup, image: Image| {
+                        let is_reload = records::spec(&image).is_some_and(|it| it.same_program(&spec));
+                        Ok(sandbox::rehearse(old, (&new, &spec), is_reload, &image)?)
+                    };
                     let answer = look(setup, copy, rehearse).map(Outcome::Objections).map(Answer::Outcome);
                     drop(daemon.send(&reply(id, answer)));
                 })

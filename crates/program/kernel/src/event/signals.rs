@@ -75,6 +75,10 @@ impl SignalFile {
         SignalFile { id: kernel.fresh_id() }
     }
 
+    pub fn mask(self, kernel: &Kernel) -> SigSet {
+        kernel.events.signal_masks[self.id]
+    }
+
     pub fn set_mask(self, cx: &mut Call, mask: SigSet) {
         cx.kernel.events.signal_masks.insert(self.id, mask.blockable());
         cx.kernel.notify(Channel::Signals(cx.pid), Ready::READ);
@@ -88,7 +92,7 @@ impl FileOps for SignalFile {
 
     fn read(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
         require(buffer.remaining() >= size_of::<Report>(), Errno::EINVAL)?;
-        let mask = cx.kernel.events.signal_masks[self.id];
+        let mask = self.mask(cx.kernel);
         while buffer.remaining() >= size_of::<Report>()
             && let Some(info) = cx.kernel.take_signal(cx.tid, mask)
         {

@@ -8,7 +8,7 @@ use super::tree::{Tree, join};
 use super::walk::MAX_LINKS;
 use super::{Base, Inode, InodeId, Kind, Timestamp};
 use crate::call::require;
-use crate::{Backing, Host, Kernel};
+use crate::{Backing, Kernel};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportedFile {
@@ -82,16 +82,16 @@ impl Kernel {
     /// The first bytes of a file that has been written, and the time of that.
     pub(crate) fn head_of_file(
         &mut self,
-        host: &mut dyn Host,
+        source: &mut (impl super::FileSource + ?Sized),
         path: &[u8],
         most: u64,
     ) -> Option<(Vec<u8>, Timestamp)> {
-        let id = resolve(&mut self.fs.tree, host.base(), InodeId::ROOT, path, &mut 0).ok()?;
+        let id = resolve(&mut self.fs.tree, source.base(), InodeId::ROOT, path, &mut 0).ok()?;
         let Inode { kind: Kind::Regular(regular), modified, .. } = &self.fs.tree.inodes[id] else {
             return None;
         };
         let mut bytes = vec![0; regular.size.min(most) as usize];
-        regular.backing().filter(|it| matches!(it, Backing::Object(_)))?.read(host, 0, &mut bytes).ok()?;
+        source.read(regular.backing().filter(|it| matches!(it, Backing::Object(_)))?, 0, &mut bytes).ok()?;
         Some((bytes, *modified))
     }
 }

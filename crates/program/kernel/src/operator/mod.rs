@@ -12,7 +12,7 @@ use state::Table;
 
 use crate::call::Call;
 use crate::task::Credentials;
-use crate::{ExitStatus, Host, Kernel, fs};
+use crate::{ExitStatus, Host, Kernel, Pid, fs};
 
 /// Far more operations than can finish while one of them is still being repeated.
 const REMEMBERED: usize = 4096;
@@ -125,10 +125,7 @@ impl Kernel {
             Operation::Rebase { listing } => {
                 self.as_root(host, |cx| fs::rebase(cx, listing)).unwrap_or_else(refusal)
             }
-            Operation::Reload { listing, signal } => {
-                let signal = signal.filter(|_| is_running && !self.is_staged() && !self.is_stopping());
-                self.reload(host, listing, signal.and_then(|number| Signal::new(number.into()).ok()))
-            }
+            Operation::Reload { listing, signal } => self.reload(host, listing, signal),
             Operation::Adopt { address, hostname } => {
                 self.close_sessions(host);
                 self.forget_stop();
@@ -142,18 +139,33 @@ impl Kernel {
         }
     }
 
-    fn reload(&mut self, host: &mut dyn Host, listing: Listing, signal: Option<Signal>) -> Outcome {
-        let heeding = signal.map(|signal| (signal, self.main_processes_that_expect(host, signal)));
-        if let Some((signal, _)) = heeding.as_ref().filter(|(_, processes)| processes.is_empty()) {
-            return refusal(format!(
-                "its main process does not handle {signal:?}: name the server with --pid-file, or give another --reload"
-            ));
+    fn reload(&mut self, host: &mut dyn Host, listing: Listing, signal: Option<u8>) -> Outcome {
+        let reloaded = self.signals_of_reload(host, signal).and_then(|signals| {
+            let outcome = self.as_root(host, |cx| fs::rebase(cx, listing))?;
+            if matches!(outcome, Outcome::Kept(_)) {
+                signals.into_iter().for_each(|(pid, signal)| self.signal_from_outside(pid, signal));
+            }
+            Ok(outcome)
+        });
+        reloaded.unwrap_or_else(refusal)
+    }
+
+    /// Who is told of new files. It fails if the signal would only end the program, or be ignored.
+    pub(crate) fn signals_of_reload(
+        &mut self,
+        source: &mut (impl fs::FileSource + ?Sized),
+        signal: Option<u8>,
+    ) -> Result<Vec<(Pid, Signal)>, String> {
+        let is_running = self.exit_status().is_none() && !self.is_staged() && !self.is_stopping();
+        let signal = signal.filter(|_| is_running).and_then(|number| Signal::new(number.into()).ok());
+        let Some(signal) = signal else { return Ok(Vec::new()) };
+        match self.main_processes_that_expect(source, signal) {
+            none if none.is_empty() => Err(format!(
+                "its main process does not handle {signal:?}: if it is still starting, try again. If it is only a \
+                 wrapper, name the server with --pid-file. Otherwise give another --reload"
+            )),
+            processes => Ok(processes.into_iter().map(|pid| (pid, signal)).collect()),
         }
-        let outcome = self.as_root(host, |cx| fs::rebase(cx, listing)).unwrap_or_else(refusal);
-        if let (Outcome::Kept(_), Some((signal, processes))) = (&outcome, heeding) {
-            processes.into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
-        }
-        outcome
     }
 
     pub(crate) fn kill_all(&mut self) {

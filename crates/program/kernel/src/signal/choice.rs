@@ -31,7 +31,7 @@ impl Kernel {
     }
 
     /// A thread in `sigtimedwait` does not block these meanwhile. They are the call's note.
-    fn awaited_by(&self, tid: Tid) -> SigSet {
+    pub(crate) fn awaited_by(&self, tid: Tid) -> SigSet {
         let is_waiting = self.registers(tid).call_number() as i32 == Sysno::rt_sigtimedwait.id();
         SigSet { bits: self.waits.progress_of(tid).filter(|_| is_waiting).map_or(0, |it| it.note) }
     }

@@ -10,7 +10,7 @@ use state::{Kind, LoadError, RecordSource, Saved, Table};
 
 use super::{ExitStatus, Pid, Tid};
 use crate::dump::crash::Crashes;
-use crate::fs::Timestamp;
+use crate::fs::{FileSource, Timestamp};
 use crate::signal::DEFAULT_HANDLER;
 use crate::{Host, Kernel};
 
@@ -126,8 +126,13 @@ impl Kernel {
         self.main_processes(host).into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
     }
 
-    pub(crate) fn main_processes_that_expect(&mut self, host: &mut dyn Host, signal: Signal) -> Vec<Pid> {
-        let mut main = self.main_processes(host);
+    pub(crate) fn main_processes_that_expect(
+        &mut self,
+        source: &mut (impl FileSource + ?Sized),
+        signal: Signal,
+    ) -> Vec<Pid> {
+        self.read_pid_file(source);
+        let mut main = self.known_main_processes();
         main.retain(|&pid| self.tasks.leader(pid).is_some() && self.expects(pid, signal));
         main
     }
@@ -193,10 +198,10 @@ impl Kernel {
         }
     }
 
-    fn read_pid_file(&mut self, host: &mut dyn Host) {
+    fn read_pid_file(&mut self, source: &mut (impl FileSource + ?Sized)) {
         let Some(PidFile { path, stale, named }) = self.tasks.main.pid_file.get(&0) else { return };
         let (path, stale, named) = (path.clone(), *stale, *named);
-        if let Some((text, written)) = self.head_of_file(host, &path, LONGEST_FIRST_LINE)
+        if let Some((text, written)) = self.head_of_file(source, &path, LONGEST_FIRST_LINE)
             && stale != Some(written)
             && let Some(Ok(number)) = String::from_utf8_lossy(&text).split_whitespace().next().map(str::parse)
             && named != Some(Pid(number))

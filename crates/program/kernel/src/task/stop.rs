@@ -111,7 +111,7 @@ impl Kernel {
 
     pub(super) fn expects(&self, pid: Pid, signal: Signal) -> bool {
         self.signals.action(pid, signal).handler != DEFAULT_HANDLER && !self.signals.is_ignored(pid, signal)
-            || self.is_blocked(pid, signal)
+            || self.is_blocked(pid, signal) && !self.only_puts_off(pid, signal)
     }
 
     /// Nothing is going to kill what an earlier stop has left.
@@ -208,9 +208,21 @@ impl Kernel {
         others
     }
 
-    /// It may wait for the signal then.
+    /// Whether no thread would take the signal's action. A helper that blocks all signals protects no other thread.
     pub(super) fn is_blocked(&self, pid: Pid, signal: Signal) -> bool {
-        self.tasks.threads_of(pid).any(|tid| self.tasks.threads[tid].mask.contains(signal))
+        let blocks = |tid| (self.tasks.threads[tid].mask | self.awaited_by(tid)).contains(signal);
+        self.tasks.leader(pid).is_some() && self.tasks.threads_of(pid).all(blocks)
+    }
+
+    /// A shell blocks every signal for a moment as it starts a child, and would die of this one afterwards.
+    fn only_puts_off(&self, pid: Pid, signal: Signal) -> bool {
+        let reads_it =
+            |file| matches!(self.files.open[file].body, Body::Signals(it) if it.mask(self).contains(signal));
+        self.tasks.threads_of(pid).all(|tid| {
+            self.tasks.threads[tid].mask.contains(Signal::SIGSEGV)
+                && !self.awaited_by(tid).contains(signal)
+                && !self.files_of(tid).any(reads_it)
+        })
     }
 
     fn pipe_at(&self, pid: Pid, fd: Fd) -> Option<Pipe> {

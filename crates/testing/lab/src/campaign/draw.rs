@@ -51,7 +51,7 @@ pub enum Kind {
     /// Of SYNs, or of whole connections
     Flood,
     Overload,
-    /// An operator's `exec`, `cp`, `export` or `update`
+    /// An operator's `exec`, `cp`, `export`, `update` or reload
     Command,
 }
 
@@ -228,6 +228,10 @@ impl Draw<'_> {
                     format!("exec {service} -- sha256sum /usr/bin/bash"),
                     format!("export {service} exported"),
                     format!("update {service} --memory {}G", self.random.random_range(4..8)),
+                    format!(
+                        "update {service} --copy /usr/bin/{}:/etc/reloaded --reload-path /etc/reloaded",
+                        self.one_of(&["true", "false", "env", "sleep"])
+                    ),
                 ];
                 instant(Fault::Command { words: self.one_of(&words) })
             }

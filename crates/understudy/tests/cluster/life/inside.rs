@@ -31,7 +31,7 @@ fn nginx_configuration(answer: &str) -> String {
 fn nginx_is_reconfigured_and_its_log_rotated_through_failovers() {
     let cluster = three_nodes();
     fs::write(cluster.scratch("nginx.conf"), nginx_configuration("old")).unwrap();
-    cluster.ok("run web -m 200M --copy nginx.conf:/etc/nginx/nginx.conf -- nginx");
+    cluster.ok("run web -m 200M --release /etc/nginx --copy nginx.conf:/etc/nginx/nginx.conf -- nginx");
     let (address, clients) =
         (cluster.connect("web", 80).peer_addr().unwrap(), cluster.lab.network(Machine::Clients).unwrap());
     // As on Linux, nginx's old workers close their idle connections, so each request has its own.

@@ -106,25 +106,56 @@ fn time_without_a_core_is_not_taken_from_the_grace() {
 }
 
 #[test]
-fn a_command_that_ends_in_sigkill_says_so_and_so_does_status() {
+fn a_command_that_ends_in_sigkill_finishes_and_fails_and_status_says_so() {
     let cluster = three_nodes();
-    cluster.ok(&format!("run app -- sh -c '{SLOW_TO_END}; rm /tmp/go'"));
-    let tells_of_kill = |arguments: &str| {
+    cluster.ok(&format!("run app --grace 200ms -- sh -c '{SLOW_TO_END}; rm /tmp/go'"));
+    let kills = |arguments: &str, done: &str| {
         let output = cluster.command(arguments).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains("SIGKILL")
+        let [said, complaint] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        assert!(
+            !output.status.success() && said.contains(done) && complaint.contains("SIGKILL"),
+            "{output:?}"
+        );
     };
-    for (starts, command) in (1..).zip(["restart app", "update app --allow-restart -e A=b", "stop app"]) {
+    let status_tells = || cluster.ok("status app").contains("SIGKILL");
+    let commands = [
+        ("restart app", "restarted"),
+        ("update app --allow-restart -e A=b", "updated"),
+        ("stop app", "stopped"),
+    ];
+    for (starts, (command, done)) in (1..).zip(commands) {
         await_line(&cluster, "ready", starts);
-        assert!(tells_of_kill(&format!("{command} --grace 200ms")), "{command}");
+        kills(command, done);
     }
-    assert!(!tells_of_kill("start app"));
+    cluster.ok("start app");
     with_a_failover(&cluster, "app", |kill| kill());
-    assert!(tells_of_kill("status app"));
+    assert!(status_tells());
     await_line(&cluster, "ready", 4);
     cluster.ok("exec app -- touch /tmp/go");
-    assert!(!tells_of_kill("restart app --grace 1h"));
-    await_value(|| tells_of_kill("status app"), |tells| !tells);
+    cluster.ok("restart app --grace 1h");
+    await_value(status_tells, |tells| !tells);
     await_line(&cluster, "ready", 5);
-    assert!(tells_of_kill("rm app --grace 200ms"));
+    kills("rm app", "removed");
+}
+
+#[test]
+fn a_grace_is_saved_and_a_stop_that_went_wrong_ends_its_rollout() {
+    let cluster = three_nodes();
+    let write = |options: &str| {
+        let lines = ["app", "next"]
+            .map(|name| format!("{name} {options} --health none --stop-cmd false -- sleep 600\n"));
+        std::fs::write(cluster.scratch("fleet"), lines.concat()).unwrap();
+    };
+    let intent_of = |name: &str| cluster.fleet().service_named(name.parse().unwrap()).unwrap().intent;
+    write("");
+    cluster.ok("apply -f fleet");
+    cluster.ok("update app --grace 1h");
+    write("-e A=b");
+    cluster.refused(
+        "apply -f fleet --allow-restart --healthy-for 0",
+        "the --stop-cmd of app ended with status 1",
+    );
+    assert_eq!((intent_of("app").run, intent_of("app").grace), (1, Duration::from_secs(3600)));
+    assert_eq!(intent_of("next").run, 0);
+    assert!(cluster.ok("spec app").contains("--grace 1h"));
 }

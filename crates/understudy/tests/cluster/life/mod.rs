@@ -51,16 +51,21 @@ fn with_a_failover<T>(cluster: &TestCluster, name: &str, work: impl FnOnce(&dyn 
     outcome
 }
 
-/// Runs a command that must succeed, with a failover at some moment of its first tenth of a second.
-#[track_caller]
-fn through_a_failover(cluster: &TestCluster, name: &str, arguments: &str) -> String {
-    let Output { status, stdout, stderr } = with_a_failover(cluster, name, |kill| {
+/// Runs a command with a failover at some moment of its first tenth of a second.
+fn output_through_a_failover(cluster: &TestCluster, name: &str, arguments: &str) -> Output {
+    with_a_failover(cluster, name, |kill| {
         let command =
             cluster.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         thread::sleep(Duration::from_millis(seeded_random().random_range(0..100)));
         kill();
         command.wait_with_output().unwrap()
-    });
+    })
+}
+
+/// The same, for one that must succeed.
+#[track_caller]
+fn through_a_failover(cluster: &TestCluster, name: &str, arguments: &str) -> String {
+    let Output { status, stdout, stderr } = output_through_a_failover(cluster, name, arguments);
     assert!(status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap()
 }

@@ -145,7 +145,11 @@ fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() 
     kill_process(daemon, Signal::STOP).unwrap();
     let fleet = cluster.fleet();
     cluster.as_operator(async |operator| {
-        operator.retire(&fleet, &Vec::from_iter(fleet.services.values()), Some(Duration::ZERO)).await
+        operator
+            .retire(&fleet, &Vec::from_iter(fleet.services.values()), Some(Duration::ZERO))
+            .await?
+            .1
+            .require_none()
     });
     kill_process(daemon, Signal::CONT).unwrap();
 

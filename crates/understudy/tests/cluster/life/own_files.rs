@@ -125,6 +125,28 @@ fn a_keep_holds_for_what_its_path_leads_to_through_links() {
 }
 
 #[test]
+fn what_a_link_beneath_a_keep_leads_to_changes_only_once_it_is_named_and_no_proposed_keep_has_code() {
+    let script = "mkdir -p data/deep tables more pages srv/db; echo $v | tee tables/rows more/rows pages/index srv/main.js srv/seed srv/db/rows
+        ln -s ../../tables data/deep/tables; ln -s ../more tables/more";
+    let cluster = with_releases(script, "--release /app --keep /app/data -- sleep 600");
+    shell(&cluster, "echo paid > data/redo; ln -s ../pages data/pages");
+    let update = "update app --allow-restart --copy 2:/app";
+    for place in ["tables/rows", "more/rows", "pages/index"] {
+        cluster.refused(update, &format!("/app/{place}: the kept link"));
+        cluster.refused(&format!("cp 2/{place} app:{place}"), "may belong with /app/data/redo");
+    }
+    shell(&cluster, "echo paid > srv/redo");
+    let update = format!("{update} --keep /app/tables --keep /app/more --release /app/pages");
+    let proposed = "--keep /app/srv/db --keep /app/srv/redo --keep /app/srv/seed";
+    cluster.refused(&update, &format!("add {proposed}\n"));
+    cluster.ok(&format!("{update} {proposed}"));
+    assert_eq!(
+        shell(&cluster, "cat tables/rows more/rows srv/seed srv/db/rows pages/index srv/main.js"),
+        "1 1 1 1 2 2"
+    );
+}
+
+#[test]
 fn a_rollouts_undo_brings_back_only_what_is_the_releases() {
     let script = "mkdir rules log data; for it in $(seq 70); do echo $v > rules/$it.csv; done
         echo \"[ $v = 1 ] && exec sleep 600; cat rules/* | tee -a log/app.log \\$ALSO; exit 1\" > server.sh";
@@ -197,6 +219,7 @@ fn a_copy_replaces_no_link_to_the_programs_data_unless_told_to() {
     for source in ["2/data", "2/rows", "links/."] {
         cluster.refused(&format!("cp {source} app:/"), "is a link to /store");
     }
+    cluster.ok("update app --release /app/now");
     cluster.ok("cp links/. app:/app");
     cluster.ok("cp --overwrite 2/rows app:/");
     assert_eq!(shell(&cluster, "cat /data/db /now/db /rows; readlink now"), "mine mine 2 v2");
@@ -310,6 +333,7 @@ fn an_update_leaves_tables_whose_log_is_in_another_tree() {
     cluster.ok("update app --allow-restart --copy 2:/app");
     shell(&cluster, "mkdir -p /var/lib/app; cat rows > /var/lib/app/redo");
     cluster.refused("update app --allow-restart --copy 1:/app", "has changed /var/lib/app/redo");
+    cluster.refused("cp 1/rows app:", "may belong with /var/lib/app/redo");
     cluster.ok("update app --allow-restart --copy 1:/app --keep /app/rows --release /app");
     assert_eq!(shell(&cluster, "cat rows /var/lib/app/redo server.py"), "2 2 1");
 }
@@ -397,7 +421,8 @@ fn a_copy_replaces_no_part_of_a_database_and_no_file_that_is_being_written_unles
     assert_eq!(database(), "1 paid");
     cluster.ok("cp --overwrite 2/db/tables app:db");
     assert_eq!(database(), "2 paid");
-    cluster.ok("cp 1/db app:");
+    cluster.refused("cp 1/db app:", "may belong with /app/log");
+    cluster.ok("cp --overwrite 1/db app:");
     assert_eq!(database(), "1");
 }
 

@@ -100,7 +100,10 @@ fn a_stop_command_runs_once_through_a_failover_and_the_signal_follows_whatever_b
     for ((name, _, _, signals, warning), stop) in cases.iter().zip(stops) {
         let output = stop.wait_with_output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() && stderr.contains(warning), "{name}: {stderr}");
+        assert!(
+            output.status.success() == warning.is_empty() && stderr.contains(warning),
+            "{name}: {stderr}"
+        );
         assert_eq!(cluster.status(name).stop_command_failure.unwrap_or_default(), *warning, "{name}");
         cluster.ok(&format!("cp {name}:/tmp/state state"));
         assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), *signals, "{name}");

@@ -233,7 +233,8 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
         |it| String::from_utf8_lossy(&it.stdout).matches(", epoch ").count() == 2,
     );
 
-    let copied = cluster.command("cp scribe:/tmp/saved saved").output().unwrap();
+    cluster.refused("cp scribe:/tmp/saved saved", "--accept-loss");
+    let copied = cluster.command("cp --accept-loss scribe:/tmp/saved saved").output().unwrap();
     assert_eq!(fs::read_to_string(cluster.scratch("saved")).unwrap(), "new\n", "{copied:?}");
     assert!(String::from_utf8_lossy(&copied.stderr).contains("has no majority"), "{copied:?}");
     cluster.ok("export scribe scribe.export");

@@ -10,7 +10,7 @@ use control::health::State;
 use hosting::folder::{self, Folder};
 use model::{Assignment, ProgramState};
 
-use super::{three_nodes, through_a_failover};
+use super::{output_through_a_failover, three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::moves::prepare;
 
@@ -138,11 +138,13 @@ fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
         Vec::from_iter(cluster.ok("logs stubborn").lines().filter(|it| !it.contains(':')).map(str::to_owned))
     };
     await_value(own_lines, |lines| *lines == ["up"]);
-    through_a_failover(&cluster, "stubborn", "restart -t 1 stubborn");
+    let restart = output_through_a_failover(&cluster, "stubborn", "restart -t 1 stubborn");
+    let complaint = String::from_utf8_lossy(&restart.stderr);
+    assert!(restart.stdout == b"stubborn is restarted\n" && complaint.contains("SIGKILL"), "{restart:?}");
     await_value(own_lines, |lines| *lines == ["up", "term", "up"]);
     cluster.ok("start stubborn");
     cluster.refused("update stubborn --memory 1M", "would be killed");
-    cluster.ok("stop -t 200ms stubborn");
+    cluster.refused("stop -t 200ms stubborn", "SIGKILL");
     assert_eq!(cluster.status("stubborn").exit_status, Some(137));
     assert_eq!(own_lines(), ["up", "term", "up", "term"]);
 

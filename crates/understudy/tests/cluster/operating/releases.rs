@@ -300,3 +300,35 @@ fn upgraded_nodes_that_could_not_run_a_program_say_so() {
     await_value(reason, |reason| reason.as_ref().is_some_and(says_why));
     assert_eq!(cluster.status("old").exit_status, None);
 }
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn no_daemon_or_command_of_0_4_drops_a_new_option_and_its_own_keep_working() {
+    let mut cluster = TestCluster::made_by(&Release::V0_4.build(), Turn::wait(), &["--nodes", "3"]);
+    crate::moves::prepare(&cluster, "echo 1 > 1; echo 2 > 2");
+    let set = |cluster: &TestCluster, file| {
+        cluster.command(&format!("secret set key {file} --healthy-for 0")).output().unwrap()
+    };
+    await_value(|| set(&cluster, 1), |it| it.status.success());
+    cluster.ok("run app --secret key:/bin/key -- sleep 600");
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    for (round, daemons) in [(2, "control"), (1, "nodes")] {
+        for command in ["update app --reload-path /etc", "run other --grace 1m -- sleep 600"] {
+            cluster.refused(command, "upgrade");
+        }
+        cluster.ok("update app --grace 1m --secret key:/bin/key");
+        crate::harness::assert_went_well(set(&cluster, round));
+        assert_eq!(cluster.ok("exec app -- cat /bin/key"), format!("{round}\n"));
+        assert!(!cluster.ok("spec").contains("--grace") && !cluster.ok("secret ls").contains("another"));
+        cluster.ok(&format!("dev fault restart {daemons}"));
+        cluster.await_state("app", State::Protected);
+    }
+    await_value(|| cluster.fleet(), |it| it.nodes.values().all(|it| it.versions.knows_all_options()));
+    await_value(
+        || cluster.command("update app --reload-path /etc").output().unwrap(),
+        |it| it.status.success(),
+    );
+    let old = format!("dev exec -- {} update app --label a=b", Release::V0_4.build().display());
+    cluster.refused(&old, "would drop its --reload-path");
+    assert!(cluster.ok("spec app").contains(" --reload-path /etc "));
+}

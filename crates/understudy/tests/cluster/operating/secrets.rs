@@ -194,7 +194,17 @@ fn a_secret_is_sealed_and_no_restored_or_wiped_etcd_takes_it_back_from_its_servi
     assert_has(2);
     assert!(cluster.ok("secret ls").contains("1 with another version"));
 
-    lost_etcd::wipe_and_reclaim(&cluster);
+    cluster.ok("dev fault wipe etcd");
+    await_value(
+        || cluster.command("status").output().unwrap(),
+        |it| String::from_utf8_lossy(&it.stdout).contains("etcd is behind"),
+    );
+    for command in
+        ["secret set key key", "secret rm key", "secret ls", "spec", "stop -l !a", "update -l !a -m 1G"]
+    {
+        cluster.refused(command, "can't tell which services there are");
+    }
+    lost_etcd::reclaim(&cluster);
     assert_has(2);
     cluster.ok("rm app");
     cluster.ok("restore app --from backups");

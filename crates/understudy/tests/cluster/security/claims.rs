@@ -83,7 +83,7 @@ fn only_recover_has_a_daemon_read_what_its_replica_has_set_aside() {
     fs::write(Folder(cluster.lab.disk(node)).store(id).with_extension("damaged"), "nonsense").unwrap();
     let was_read = || fs::read_to_string(cluster.lab.log(node)).unwrap().contains("can be salvaged");
 
-    cluster.ok("cp mole:/tmp/file file");
+    cluster.ok("cp --accept-loss mole:/tmp/file file");
     assert!(!was_read());
     cluster.command("recover mole").output().unwrap();
     assert!(was_read());

@@ -18,6 +18,16 @@ pub trait FileSource {
     fn read(&mut self, backing: Backing, offset: u64, into: &mut [u8]) -> Result<(), Errno>;
 }
 
+impl FileSource for dyn Host + '_ {
+    fn base(&mut self) -> &mut dyn Base {
+        Host::base(self)
+    }
+
+    fn read(&mut self, backing: Backing, offset: u64, into: &mut [u8]) -> Result<(), Errno> {
+        backing.read(self, offset, into)
+    }
+}
+
 struct Live<'a>(&'a mut dyn Host);
 
 impl FileSource for Live<'_> {
@@ -26,7 +36,7 @@ impl FileSource for Live<'_> {
     }
 
     fn read(&mut self, backing: Backing, offset: u64, into: &mut [u8]) -> Result<(), Errno> {
-        backing.read(self.0, offset, into)
+        FileSource::read(self.0, backing, offset, into)
     }
 }
 

@@ -1,6 +1,5 @@
-//! What may belong with a written file, where no operator has said: in a `cp`, and in an import onto other system files.
-//!
-//! Both change what they are told to, so this can only hold back more. No update depends on it.
+//! What is code, and what may belong with a written file, where no operator has said: as in an import onto other system
+//! files. That changes what it is told to, so this can only hold back more.
 
 use std::collections::VecDeque;
 
@@ -11,7 +10,7 @@ use super::view::View;
 use super::written::Written;
 use crate::Backing;
 use crate::fs::tree::join;
-use crate::fs::{BaseKind, Blob, is_standard_directory};
+use crate::fs::{BaseEntry, BaseKind, Blob, is_standard_directory};
 
 /// Whether a folder may be one program's, unlike `/tmp`, `/opt` or `/etc/ssl`, which Linux's layout shares among all.
 pub(super) fn may_be_one_programs(folder: &[u8]) -> bool {
@@ -43,25 +42,36 @@ fn begins_as_executable(files: &mut Files, bytes: Bytes) -> bool {
 
 /// Whether the base has any in a folder, or beneath it. This brings no name into the tree.
 pub(super) fn has_code(files: &mut Files, folder: &[u8]) -> bool {
+    find_in_base(files, folder, |files, path, entry| is_code_in_base(files, &path, entry))
+}
+
+/// Shows `is_wanted` all but the folders, the nearest first, until it says yes.
+pub(super) fn find_in_base(
+    files: &mut Files,
+    folder: &[u8],
+    mut is_wanted: impl FnMut(&mut Files, Vec<u8>, &BaseEntry) -> bool,
+) -> bool {
     let mut remaining = VecDeque::from([folder.to_vec()]);
     while let Some(folder) = remaining.pop_front() {
         for (name, entry) in files.source.base().list(&folder).unwrap_or_default() {
-            let path = join(&folder, &name);
-            match entry.kind {
-                BaseKind::Directory => remaining.push_back(path),
-                BaseKind::File { .. } if is_cached_by_time(&path) || is_shared_object(&name) => return true,
-                BaseKind::File { .. } if entry.permissions & 0o111 != 0 && may_run(files, &path) => {
-                    return true;
-                }
-                _ => {}
+            if matches!(entry.kind, BaseKind::Directory) {
+                remaining.push_back(join(&folder, &name));
+            } else if is_wanted(files, join(&folder, &name), &entry) {
+                return true;
             }
         }
     }
     false
 }
 
-fn is_shared_object(name: &[u8]) -> bool {
-    name.split(|byte| *byte == b'.').skip(1).any(|part| part == b"so")
+pub(super) fn is_code_in_base(files: &mut Files, path: &[u8], entry: &BaseEntry) -> bool {
+    matches!(entry.kind, BaseKind::File { .. })
+        && (is_named_as_code(path) || entry.permissions & 0o111 != 0 && may_run(files, path))
+}
+
+pub(super) fn is_named_as_code(path: &[u8]) -> bool {
+    let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    is_cached_by_time(path) || name.split(|byte| *byte == b'.').skip(1).any(|part| part == b"so")
 }
 
 /// After an import there may be nothing to go by but its mode.

@@ -10,7 +10,7 @@ use super::caches::{distinct_time, time_of_addition};
 use super::files::Files;
 use super::kept::keep_behind_links;
 use super::rule::Rule;
-use super::{folders_above, shown};
+use super::{abridged, folders_above, shown};
 use crate::call::{Call, require};
 use crate::fs::import::{child, footprint, is_name, put, read, require_room};
 use crate::fs::inode::Data;
@@ -27,9 +27,10 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     require_room(cx, needed)?;
     // Before any file is put in, which would look like the program's own.
     let rule = Files::of(cx, |files| Rule::new(files, &update));
-    let objections = Files::of(cx, |files| rule.objections(files));
+    let mut objections = Files::of(cx, |files| rule.objections(files));
+    objections.extend(cx.kernel.files_being_written(&update));
     if !objections.is_empty() {
-        return Ok(Outcome::Objections(objections));
+        return Ok(Outcome::Objections(abridged(objections)));
     }
     // A server may tell by their times which of its files is the latest.
     let (retimed, frozen): (Vec<_>, Vec<_>) = update.retimed.iter().partition(|Retimed { path, .. }| {

@@ -12,10 +12,11 @@ use operations::{
 };
 
 use super::files::Files;
-use super::kept::{end_of, linked_keeps};
+use super::kept::{KeptLinks, end_of, linked_keeps};
+use super::proposals::data_in;
 use super::view::{Entry, View};
 use super::written::{Written, find_in_folders, is_pythons_cache, own_file_beneath, written_in};
-use super::{abridged, folders_above, shown};
+use super::{folders_above, lies_in, shown};
 use crate::dump::LAST_CORE;
 use crate::fs::{InodeId, Kind};
 
@@ -86,8 +87,18 @@ impl<'a> Rule<'a> {
     pub fn objections(&self, files: &mut Files) -> Vec<String> {
         let (update, deleted) = (self.update, files.fs.whiteouts.values().cloned().collect());
         let (after, mut diverted) = (View::after(update), linked_keeps(files, &update.rules));
+        // A file that is named by its own path, as a secret is, needs no look through all that is kept.
+        let is_named = |it: &Change| {
+            update.rules.of(&it.path) == Some(FileRule::Release(&it.path))
+                && matches!(it.file, Some(File { content: Content::File { .. }, .. }))
+        };
+        let links = match update.changes.iter().all(is_named) {
+            true => KeptLinks::default(),
+            false => KeptLinks::find(files, &update.rules),
+        };
+        diverted.extend(links.0.iter().cloned());
         diverted.retain(|(path, end)| end_of(files, &after, path) != *end);
-        let mut judge = Judge { files, written: Written::default(), after, deleted, diverted };
+        let mut judge = Judge { files, written: Written::default(), after, deleted, diverted, links };
         let (mut harms, mut unnamed) = (Vec::new(), Vec::new());
         for change in &update.changes {
             match judge.judge(update, change) {
@@ -97,11 +108,11 @@ impl<'a> Rule<'a> {
             }
         }
         harms.sort_by_key(|(harm, _)| *harm);
-        abridged(harms.into_iter().map(|(_, line)| line).chain(self.ask_for_names(&unnamed)).collect())
+        harms.into_iter().map(|(_, line)| line).chain(self.ask_for_names(files, &unnamed)).collect()
     }
 
     /// Each option that is needed comes before the lines that only repeat one, which may be cut off.
-    fn ask_for_names(&self, paths: &[&str]) -> Vec<String> {
+    fn ask_for_names(&self, files: &mut Files, paths: &[&str]) -> Vec<String> {
         let (mut groups, mut tops, mut rest) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), Vec::new());
         for text in paths {
             let path = path_text::to_bytes(text);
@@ -124,10 +135,13 @@ impl<'a> Rule<'a> {
                 .find(|it| tops.contains(*it) || self.unkept.contains_key(*it))
                 .is_some_and(|it| tops.contains(it))
             {
-                first.push(line(
-                    own,
-                    &format!("the program has changed it within a release{TAKES_KEEP}{}", shown(kept)),
-                ));
+                first.extend(data_in(files, self.update, kept).iter().map(|part| {
+                    let (path, cause) = match lies_in(own, part) {
+                        true => (own, "the program has changed it within a release".to_owned()),
+                        false => (part, format!("it is no code, and may belong with {}", shown(own))),
+                    };
+                    line(path, &format!("{cause}{TAKES_KEEP}{}", shown(part)))
+                }));
             }
         }
         if let Some(written) = self.written.as_ref().filter(|_| !groups.is_empty()) {
@@ -137,8 +151,7 @@ impl<'a> Rule<'a> {
             ));
         }
         for paths in groups.values() {
-            let covers_all =
-                |top: &&[u8]| paths.iter().all(|it| it == top || folders_above(it).any(|it| it == *top));
+            let covers_all = |top: &&[u8]| paths.iter().all(|it| lies_in(it, top));
             let top = [&paths[0][..]].into_iter().chain(folders_above(&paths[0])).find(covers_all);
             let cause = format!("it would change{TAKES_RELEASE}{}", shown(top.unwrap_or_default()));
             first.push(line(&paths[0], &cause));
@@ -168,6 +181,7 @@ struct Judge<'a, 'f> {
     deleted: BTreeSet<String>,
     /// The kept paths that would lead elsewhere, and where they lead now.
     diverted: Vec<(Vec<u8>, Vec<u8>)>,
+    links: KeptLinks,
 }
 
 impl Judge<'_, '_> {
@@ -197,7 +211,10 @@ impl Judge<'_, '_> {
         // A folder comes and goes with its files, which are judged by themselves. Machines differ in their empty ones.
         let is_free = is_only_folder
             && (self.after.changes_beneath(path).next().is_some() || of_system.contains(&change.path));
-        if is_free { Finding::Free } else { Finding::Plain }
+        if is_free {
+            return Finding::Free;
+        }
+        self.links.objection(rules, path).map_or(Finding::Plain, |it| Finding::Harmful(Harm::Hides, it))
     }
 
     /// Whether only a mode or an owner changes, or the program has made this very change.
@@ -254,8 +271,7 @@ impl Judge<'_, '_> {
             return None;
         }
         let target = end_of(self.files, &View::default(), path);
-        let is_on_way = |to: &[u8], step: &[u8]| to == step || folders_above(to).any(|it| it == step);
-        let found = self.diverted.iter().find(|(kept, end)| is_on_way(kept, path) || is_on_way(end, &target));
+        let found = self.diverted.iter().find(|(kept, end)| lies_in(kept, path) || lies_in(end, &target));
         found.map(|(kept, _)| kept.clone())
     }
 

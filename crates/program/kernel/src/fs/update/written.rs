@@ -125,7 +125,7 @@ fn is_put_there(files: &mut Files, path: &[u8], id: InodeId) -> bool {
 }
 
 /// What the program has never named is not in the tree, and is as the base has it.
-fn known_in(files: &Files, path: &[u8], folder: InodeId) -> Vec<(Vec<u8>, InodeId)> {
+pub(super) fn known_in(files: &Files, path: &[u8], folder: InodeId) -> Vec<(Vec<u8>, InodeId)> {
     let entries = files.fs.tree.entries_from(folder, 0).filter(|(_, entry)| entry.name != PYTHONS_CACHE);
     let mut known = Vec::from_iter(entries.map(|(_, entry)| (join(path, &entry.name), entry.inode)));
     known.sort();
