@@ -60,6 +60,7 @@ pub(super) struct Disk {
     /// For how long one of those has waited with none finishing, and as of when.
     sync_wait: Option<(Duration, Instant)>,
     was_hanging: bool,
+    was_failing: bool,
     /// What the replica was last told.
     image_size: u64,
     /// Whether files wait for a disk that takes no writes, or takes them too slowly.
@@ -136,6 +137,7 @@ impl Disk {
                 syncs: VecDeque::new(),
                 sync_wait: None,
                 was_hanging: false,
+                was_failing: false,
                 image_size: 0,
                 is_hampered: false,
                 is_backlogged: false,
@@ -338,6 +340,10 @@ impl Disk {
         let hangs = self.hangs();
         if std::mem::replace(&mut self.was_hanging, hangs) != hangs {
             replica.tell(Input::DiskHangs(hangs));
+        }
+        let fails = self.store.trouble().is_some();
+        if !std::mem::replace(&mut self.was_failing, fails) && fails {
+            replica.tell(Input::DiskFails);
         }
         self.check_wait_for_blob(now, service, replica)?;
         self.check_second_chance(service, replica)?;

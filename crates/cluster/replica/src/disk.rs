@@ -158,10 +158,14 @@ impl Disk {
     }
 
     pub fn is_stuck(&self, now: Moment, timeout: Duration) -> bool {
-        self.syncs.front().is_some_and(|sync| now >= sync.asked + timeout)
+        self.waits_since().is_some_and(|since| now >= since + timeout)
     }
 
-    /// With durability `memory` nothing may ask for a sync, and a disk that hangs would go unnoticed.
+    pub fn waits_since(&self) -> Option<Moment> {
+        self.syncs.front().map(|sync| sync.asked)
+    }
+
+    /// With durability `memory` nothing may ask for a sync, and a disk that hangs or fails would go unnoticed.
     pub fn try_out(&mut self) {
         self.is_to_be_tried = self.durability == Durability::Memory && self.syncs.is_empty();
     }

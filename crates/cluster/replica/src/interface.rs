@@ -154,6 +154,8 @@ pub enum Input {
     Hampered(bool),
     /// Whether this machine's disk has long finished no sync. A primary hands over once the others do without that disk.
     DiskHangs(bool),
+    /// A write or a read has failed, and is being tried again.
+    DiskFails,
     /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
     Backlogged(bool),
     /// Whether the image is still being read from the disk. If so, that is the first input, and no action needs the image

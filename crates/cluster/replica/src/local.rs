@@ -385,11 +385,19 @@ impl Local {
         self.consensus.compact(floor.min(for_disk).min(self.settled.position.index));
     }
 
+    /// Returns whether that is news.
+    pub fn judge_disk(&mut self, now: Moment) -> bool {
+        let is_stuck = self.disk.is_stuck(now, OVERDUE);
+        std::mem::replace(&mut self.cannot_save, is_stuck) != is_stuck
+    }
+
     pub fn write_to_disk(&mut self, now: Moment) {
         let meta = (self.hard_state(), &self.evidence);
         let image = Some(&self.settled).filter(|_| self.is_whole());
         self.disk.write(now, meta, self.consensus.log(), image, &mut self.actions);
-        self.cannot_save = self.disk.is_stuck(now, OVERDUE);
+        if let Some(since) = self.disk.waits_since() {
+            self.is_due(now, since + OVERDUE);
+        }
         if self.is_vote_saved() {
             for mut action in self.waiting_for_disk.drain(..) {
                 // The receiver counts them from the message's arrival, and they have run on while it waited.

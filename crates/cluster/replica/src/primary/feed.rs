@@ -13,6 +13,7 @@ use state::Moment;
 use wire::NodeId;
 
 use super::catch_up::CatchUp;
+use super::keeping_up::KeepingUp;
 use crate::gone::Gone;
 use crate::local::Local;
 use crate::membership::Member;
@@ -67,9 +68,7 @@ pub(super) struct Feed {
     next_check: Option<Moment>,
     check_interval: Duration,
 
-    /// The log's end at some moment, to time how long the replica takes to get there.
-    goal: Option<(u64, Moment)>,
-    keeps_up: bool,
+    keeping_up: KeepingUp,
     /// It is current and at work, but would not stay so at this pace.
     pub is_strained: bool,
     pub is_prompt: bool,
@@ -111,8 +110,7 @@ impl Feed {
             check_due: true,
             next_check: None,
             check_interval: FIRST_CHECK,
-            goal: None,
-            keeps_up: false,
+            keeping_up: KeepingUp::new(false),
             is_strained: false,
             is_prompt: true,
             slow_at: None,
@@ -144,6 +142,11 @@ impl Feed {
 
     pub fn is_current(&self) -> bool {
         self.current_since.is_some()
+    }
+
+    /// With durability `memory` a replica stays current without its disk.
+    pub fn saves(&self) -> bool {
+        self.is_current() && !self.cannot_save
     }
 
     pub fn status(&self, local: &Local) -> MemberStatus {
@@ -206,27 +209,22 @@ impl Feed {
 
     pub fn judge(&mut self, now: Moment, local: &Local) {
         let last = local.log().last().index;
-        if let Some((goal, set)) = self.goal {
+        if let Some((goal, set)) = self.keeping_up.goal {
             self.is_prompt = now < set + PROMPT && (self.is_prompt || self.stored >= goal);
             self.slow_at = if self.is_prompt { self.slow_at } else { Some(now) };
         }
-        match self.goal {
-            _ if self.stored >= last => (self.keeps_up, self.goal) = (true, None),
-            Some((goal, set)) if self.stored < goal => self.keeps_up &= now < set + OVERDUE,
-            Some((_, set)) => (self.keeps_up, self.goal) = (now < set + OVERDUE, Some((last, now))),
-            None => self.goal = Some((last, now)),
-        }
+        self.keeping_up.review(now, self.stored, last);
         let is_alive = !self.gone.is_believed()
             && (!local.suspects(self.node) || self.heard.is_some_and(|at| now < at + SKEW));
         let answers_within =
             |span| self.owed_since.is_none_or(|since| now < since + span) || local.busy.contains(&self.node);
         self.reachable = is_alive && answers_within(OVERDUE);
         self.is_expected = is_alive && answers_within(3 * OVERDUE);
-        let current = self.reachable && self.keeps_up && self.image == ImageState::Whole;
+        let current = self.reachable && self.keeping_up.is_so && self.image == ImageState::Whole;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
         let is_late = |(_, set)| now >= set + STRAINED_AFTER && self.heard > Some(set);
         let lacking = || local.log().bytes_between(self.stored.max(local.log().base().index), last);
-        self.is_strained = current && self.goal.is_some_and(is_late) && lacking() >= STRAINED_BY;
+        self.is_strained = current && self.keeping_up.goal.is_some_and(is_late) && lacking() >= STRAINED_BY;
         self.copies_in_vain = if current { 0 } else { self.copies_in_vain };
         self.lag.review(now, last, self.stored);
         match current {
@@ -264,6 +262,7 @@ impl Feed {
             && !local.suspects(self.node)
             && !self.gone.is_believed()
             && !self.backs_off
+            && !self.cannot_save
             && (local.suspended || self.suspended != Some(true))
             && !leader_state.isolated;
         if is_settled && self.committed == leader_state.committed {

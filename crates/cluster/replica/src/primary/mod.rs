@@ -4,6 +4,7 @@ mod caretaker;
 mod catch_up;
 mod feed;
 mod hedge;
+mod keeping_up;
 mod reconfiguration;
 mod roll_call;
 mod witness;
@@ -19,6 +20,7 @@ use wire::{Durability, GatewayId, NodeId};
 
 use self::feed::Feed;
 use self::hedge::Hedge;
+use self::keeping_up::KeepingUp;
 use self::reconfiguration::Succession;
 use self::roll_call::RollCall;
 pub use self::roll_call::Turnout;
@@ -53,6 +55,7 @@ pub(crate) struct Primary {
     isolated: bool,
     /// Whether this replica's own disk helps a quorum.
     has_disk: bool,
+    keeping_up: KeepingUp,
     /// How long that disk may take over the term's first entry.
     opening_takes: Duration,
     feeds: Vec<Feed>,
@@ -77,6 +80,7 @@ impl Primary {
             caretaker_until: None,
             isolated: false,
             has_disk: true,
+            keeping_up: KeepingUp::new(true),
             opening_takes: OVERDUE * slowness,
             feeds: Vec::new(),
             output: Output::new(now, leases),
@@ -337,7 +341,11 @@ impl Primary {
     }
 
     fn call_the_roll(&mut self, now: Moment, local: &mut Local) {
-        let absent = local.membership().members().filter(|voter| !self.is_current(local, voter));
+        self.keeping_up.lasts_until().into_iter().for_each(|end| local.wake_at(end));
+        // If most disks are slow, commits wait for them. Gateways must be enrolled all the same.
+        let do_most_save = local.membership().is_quorum(|voter| self.saves(local, voter));
+        let is_present = if do_most_save { Self::saves } else { Self::is_current };
+        let absent = local.membership().members().filter(|voter| !is_present(self, local, voter));
         let absent = absent.map(|voter| voter.node).collect();
         let called = self.roll_call.advance(now, local, absent);
         for (called, through_backups) in called.iter().zip([false, true]).filter(|it| !it.0.is_empty()) {
@@ -416,6 +424,7 @@ impl Primary {
     fn judge(&mut self, now: Moment, local: &Local) {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
+        self.keeping_up.review(now, local.disk.stored(last), last);
         let sync_takes = if self.running { OVERDUE } else { self.opening_takes };
         self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, sync_takes);
         // A disk that is stuck is waited for, unless a voter's heir is there, which only a rally could then seat.
@@ -510,6 +519,11 @@ impl Primary {
 
     fn is_current(&self, local: &Local, member: &Member) -> bool {
         self.of(local, member.id, true, Feed::is_current)
+    }
+
+    /// Whether a rally could count on its disk. That may be this replica's own, which commits don't wait for.
+    fn saves(&self, local: &Local, member: &Member) -> bool {
+        self.of(local, member.id, self.keeping_up.is_so && !local.cannot_save, Feed::saves)
     }
 
     fn dismiss(&mut self, local: &mut Local) {

@@ -64,10 +64,6 @@ fn loses_several(local: &Local) -> bool {
     local.membership().voters.iter().filter(|it| !local.wants(it.node)).count() > 1
 }
 
-fn saves(feed: &Feed) -> bool {
-    feed.is_current() && !feed.cannot_save
-}
-
 impl Primary {
     /// Takes the next step. Returns a successor that has every entry, once all are committed.
     pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
@@ -163,7 +159,7 @@ impl Primary {
             return None;
         }
         let may_be_unfair = is_to_be_resized(local) && added.is_none() || loses_several(local);
-        let works = |it: &Member| self.of(local, it.id, true, saves);
+        let works = |it: &Member| self.saves(local, it);
         let may_go = |it: &Member| !(local.wants(it.node) || may_be_unfair && works(it));
         local.membership().voters.iter().position(may_go)
     }
@@ -174,7 +170,7 @@ impl Primary {
 
     /// One whose disk or link is slower than another's would take long over the election.
     pub(crate) fn successors(&self, local: &Local) -> Vec<NodeId> {
-        let is_fit = |it: &&Feed| it.is_voter(local) && local.wants(it.node) && saves(it) && !it.backs_off;
+        let is_fit = |it: &&Feed| it.is_voter(local) && local.wants(it.node) && it.saves() && !it.backs_off;
         let fit = || self.feeds.iter().filter(is_fit).filter(|_| !local.membership().is_joint());
         let has_prompt_one = fit().any(|feed| feed.is_prompt);
         fit().filter(|feed| feed.is_prompt || !has_prompt_one).map(|feed| feed.node).collect()
@@ -190,7 +186,7 @@ impl Primary {
     fn does_without_hung_disk(&self, now: Moment, local: &Local) -> bool {
         local.disk_hangs_since.is_some_and(|since| now >= since + TO_TRY_DISKS)
             && local.disk.stored(local.log().last().index) < local.consensus.committed()
-            && local.membership().is_quorum(|voter| self.of(local, voter.id, false, saves))
+            && local.membership().is_quorum(|voter| self.of(local, voter.id, false, Feed::saves))
     }
 
     /// Who should be primary instead of this replica, and from when. A machine that is slower than the other

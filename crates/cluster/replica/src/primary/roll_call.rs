@@ -30,7 +30,7 @@ const CALLS_UNTIL_AWAY: u32 = 2;
 pub(super) struct RollCall {
     /// Those that have spoken since the last call, or since the node's list changed. That list may be out of date.
     heard: Vec<GatewayId>,
-    /// The voters that are not current.
+    /// The voters that are not current or can't save. The primary may be one.
     absent: Vec<NodeId>,
     /// How many calls there have been since those changed.
     calls: u32,

@@ -17,6 +17,7 @@ use crate::{
     Role, Saved,
 };
 
+mod absences;
 mod fleet;
 mod last_release;
 mod leaving;

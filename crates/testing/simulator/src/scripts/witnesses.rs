@@ -131,6 +131,28 @@ fn after_an_absence() -> impl Iterator<Item = World> {
 }
 
 #[test]
+fn two_old_disks_wait_for_the_witnesses_if_the_third_had_long_been_full_whatever_its_role() {
+    for role in [0, 1] {
+        for mut world in prepared_worlds(|_| {}, Fault::Prefer(0)) {
+            let full = (world.primary().unwrap() + role) % 3;
+            let others = [1, 2].map(|step| (full + step) % 3);
+            world.is_loaded = true;
+            world.strike([Fault::FullDisk(full)]);
+            world.run_for(3 * SECOND).unwrap();
+            world.back_up_disks();
+            world.run_for(2 * SECOND).unwrap();
+            world.strike([Fault::RollBack(others[0]), Fault::RollBack(others[1])]);
+            world.machines[full].disk.pending.clear();
+            world.strike([Fault::PowerCut(full)]);
+            world.repair(Damage::FullDisk(full));
+            world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+            world.boot_and_wait(&[0, 1, 2]);
+            assert_eq!(world.primary(), None);
+        }
+    }
+}
+
+#[test]
 fn two_old_disks_that_record_an_absence_wait_for_the_witnesses_which_then_object() {
     for mut world in after_an_absence() {
         world.strike([Fault::RollBack(0), Fault::RollBack(1)]);

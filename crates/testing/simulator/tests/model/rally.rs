@@ -40,6 +40,8 @@ enum Flaw {
     SilenceWillDo,
     /// It does without those that were dropped.
     DroppedGatewayMayBeSilent,
+    /// A roll call finds only backups' disks to be behind.
+    PrimaryIsNeverAway,
 }
 
 /// Why a rally of all disks has lost what was seen, with every machine as it would be after a power cut.
@@ -69,6 +71,8 @@ struct Budget {
     drops: u8,
     /// How often the record of who is away may change.
     absences: u8,
+    /// How many disks may stop taking writes, until their machines restart.
+    full_disks: u8,
     /// Whether each election is a rally of all disks, at which as many gateways are silent as may be.
     is_lonely: bool,
     replacements: u8,
@@ -116,6 +120,8 @@ struct Node {
     term: u8,
     log: Vec<Entry>,
     lead: Option<Lead>,
+    /// If its disk is full: how much of the log is on it.
+    saved: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -146,6 +152,8 @@ struct State {
     seen: Vec<Entry>,
     let_out: usize,
     committed: usize,
+    /// How long the log was after a roll call beside a full disk. No such log may pass for lack of a record.
+    called_at: Option<usize>,
     has_rallied_without_a_gateway: bool,
     has_rallied_a_majority: bool,
     has_rallied_unseated: bool,
@@ -197,6 +205,9 @@ enum Step {
         primary: usize,
         absent: u8,
     },
+    FillDisk(usize),
+    /// Puts on record each voter whose disk is full.
+    CallTheRoll(usize),
     /// The only gateway is forgotten, though it may be running, and the other takes its place.
     ReplaceGateway(usize),
     /// Voters are a set of nodes, one bit each.
@@ -280,7 +291,7 @@ impl Node {
     }
 
     fn restart(&mut self, entries: usize) {
-        self.log.truncate(entries);
+        self.log.truncate(entries.min(self.saved.take().unwrap_or(entries)));
         (self.id.life, self.lead) = (self.id.life + 1, None);
     }
 
@@ -339,7 +350,8 @@ impl State {
     fn elect(&mut self, candidate: usize, voters: u8, term: u8, membership: Membership) -> Option<()> {
         spend(&mut self.left.elections)?;
         for voter in (0..NODES).filter(|node| voters >> node & 1 == 1) {
-            (self.nodes[voter].last() <= self.nodes[candidate].last()).then_some(())?;
+            let can_save = self.nodes[voter].saved.is_none();
+            (can_save && self.nodes[voter].last() <= self.nodes[candidate].last()).then_some(())?;
             (self.nodes[voter].term, self.nodes[voter].lead) = (term, None);
         }
         self.nodes[candidate].lead = Some(Lead::default());
@@ -357,15 +369,16 @@ impl Rally {
     }
 
     fn feed(&self, state: &mut State, primary: usize, node: usize) -> Option<()> {
-        let Node { term, log, lead, .. } = state.nodes[primary].clone();
+        let Node { term, log, lead, saved, .. } = state.nodes[primary].clone();
         let (mut lead, membership, follower) =
             (lead?, state.nodes[primary].membership()?, &mut state.nodes[node]);
         (follower.term < term || (follower.term == term && follower.lead.is_none())).then_some(())?;
         (follower.term, follower.lead, follower.log) = (term, None, log.clone());
         if membership.seats().any(|seat| seat == (node, follower.id)) {
-            lead.stored[node] = log.len();
+            lead.stored[node] = follower.saved.unwrap_or(log.len());
         }
-        let has = |length: usize, node: usize| node == primary || lead.stored[node] >= length;
+        let own = saved.unwrap_or(log.len());
+        let has = |length: usize, node: usize| length <= if node == primary { own } else { lead.stored[node] };
         let of_this_term = (1..=log.len()).rev().filter(|length| log[length - 1].term == term);
         let reached = of_this_term.clone().find(|length| membership.is_quorum(|node, _| has(*length, node)));
         let by_all =
@@ -399,7 +412,7 @@ impl Rally {
         let is_living =
             |it: &Membership| (0..GATEWAYS).any(|one| it.gateways[one] && !state.gateways[one].is_forgotten);
         let has_it = |(voter, _)| {
-            voter == primary
+            voter == primary && node.saved.is_none_or(|saved| saved >= lead.reached)
                 || lead.stored[voter] >= lead.reached
                 || self.has(Flaw::DroppedGatewayRecordsAlone)
         };
@@ -488,7 +501,7 @@ impl Rally {
         let limit = if has_left_one_behind {
             has_lost_position.then_some(Limit::LostPosition)
         } else {
-            Some(Limit::NoRecord)
+            state.called_at.is_none_or(|length| best.log.len() < length).then_some(Limit::NoRecord)
         };
         let limit = limit.filter(|_| has_all_disks);
         state.is_undetectable = has_two_old_disks
@@ -549,6 +562,9 @@ impl Model for Rally {
         for (one, node) in state.nodes.iter().enumerate() {
             let Some(membership) = node.membership() else { continue };
             steps.extend((state.left.reboots > 0).then_some(Step::Reboot(one)));
+            // The backups are alike.
+            let may_fill = state.left.full_disks > 0 && [0, self.0.voters - 1].contains(&one);
+            steps.extend(may_fill.then_some(Step::FillDisk(one)));
             steps.extend((state.left.wipes > 0).then_some(Step::Wipe(one)));
             let lengths = (1..=node.log.len()).filter(|_| state.left.roll_backs > 0);
             steps.extend(lengths.map(|entries| Step::RollBack { node: one, entries }));
@@ -581,6 +597,9 @@ impl Model for Rally {
             let last = self.0.voters - 1;
             for absent in [1 << last, 3 << (last - 1)].into_iter().take(self.0.voters / 2) {
                 steps.push(Step::Drop { primary, gateway: 0, absent });
+            }
+            if self.0.full_disks > 0 {
+                steps.extend([Step::CallTheRoll(primary), Step::Drop { primary, gateway: 0, absent: 1 }]);
             }
             steps.extend([0, 1 << last].map(|absent| Step::NoteAway { primary, absent }));
         }
@@ -633,6 +652,18 @@ impl Model for Rally {
                 spend(&mut next.left.absences)?;
                 let old = state.nodes[primary].settled().filter(|it| it.absent != absent)?;
                 next.append(primary, Some(Membership { absent, dropped: [false; GATEWAYS], ..old }))?;
+            }
+            Step::FillDisk(node) => {
+                spend(&mut next.left.full_disks)?;
+                next.nodes[node].saved = Some(state.nodes[node].log.len());
+            }
+            Step::CallTheRoll(primary) => {
+                let old = state.nodes[primary].settled().filter(|_| state.called_at.is_none())?;
+                let full = (0..NODES).find(|node| state.nodes[*node].saved.is_some())?;
+                if full != primary || !self.has(Flaw::PrimaryIsNeverAway) {
+                    next.append(primary, Some(Membership { absent: old.absent | 1 << full, ..old }))?;
+                }
+                next.called_at = Some(next.nodes[primary].log.len());
             }
             Step::ReplaceGateway(primary) => {
                 spend(&mut next.left.replacements)?;
@@ -729,6 +760,7 @@ const ONE_OLD_DISK: Budget = Budget {
     gateway_changes: 0,
     drops: 0,
     absences: 0,
+    full_disks: 0,
     is_lonely: false,
     replacements: 0,
     ends_with_elections: false,
@@ -763,6 +795,16 @@ const ABSENCE_AND_NEW_GATEWAY: Budget =
     Budget { entries: 5, gateway_changes: 1, gateway_restarts: 0, ..ABSENCE };
 const ABSENCE_AND_DROP: Budget =
     Budget { witnesses: 2, entries: 5, epochs: 2, drops: 1, absences: 0, gateway_restarts: 0, ..ABSENCE };
+
+const FULL_DISK: Budget = Budget { absences: 0, full_disks: 1, reboots: 1, gateway_restarts: 0, ..ABSENCE };
+const FULL_DISK_AND_DROP: Budget = Budget { full_disks: 1, ..BRIEF_DROP };
+
+#[test]
+fn a_full_disk_is_away_whether_it_is_the_primarys_or_a_backups() {
+    crate::assert_safe(Rally(FULL_DISK, None));
+    crate::assert_safe(Rally(FULL_DISK_AND_DROP, None));
+    crate::assert_unsafe(Rally(FULL_DISK, Some(Flaw::PrimaryIsNeverAway)));
+}
 
 #[test]
 fn two_old_disks_that_record_an_absence_pass_only_if_a_witness_has_lost_its_position() {

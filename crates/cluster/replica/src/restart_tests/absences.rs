@@ -1,0 +1,60 @@
+//! A voter whose disk doesn't keep up is away, whatever its role and the service's durability.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Led by n0, with two witnesses.
+fn with_two_gateways(is_in_memory: bool) -> Group {
+    let fleet = ["g1", "g2"].map(|name| name.parse().unwrap()).to_vec();
+    let mut group = Group { fleet, is_in_memory, ..Group::default() }.start_from(vec![Saved::default(); 3]);
+    group.replicas[0].as_mut().unwrap().create(group.now).unwrap();
+    group.wait(2 * SECOND);
+    group.work(10);
+    group
+}
+
+fn on_record_as_away(group: &Group) -> Vec<NodeId> {
+    let latest = group.disks[1].entries.iter().rfind(|entry| entry.voters().is_some());
+    latest.and_then(Entry::absence).map_or_else(Vec::new, |(away, _)| away)
+}
+
+#[test]
+fn a_disk_that_has_stopped_goes_on_record_though_the_service_falls_idle() {
+    for full in [0, 2] {
+        let mut group = Group { full: Some(full), ..with_two_gateways(false) };
+        group.work(1);
+        group.wait(SECOND * 8 / 5);
+        assert_eq!(on_record_as_away(&group), [node(full)]);
+    }
+}
+
+#[test]
+fn a_slow_disk_is_on_record_until_it_has_caught_up() {
+    for slow in [0, 2] {
+        let mut group = with_two_gateways(false);
+        group.sync_times[slow] = 2 * SECOND;
+        group.work(100);
+        assert_eq!(on_record_as_away(&group), [node(slow)]);
+        group.sync_times[slow] = Duration::ZERO;
+        group.wait(10 * SECOND);
+        assert_eq!(on_record_as_away(&group), []);
+    }
+}
+
+#[test]
+fn a_reboot_beside_a_full_disk_needs_no_gateway_that_has_long_been_dead() {
+    for (is_in_memory, full) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut group = with_two_gateways(is_in_memory);
+        (group.full, group.dead_gateways) = (Some(full), group.fleet[1..].to_vec());
+        group.work(1);
+        group.replicas[full].as_mut().unwrap().handle(group.now, Input::DiskFails);
+        group.wait(5 * SECOND);
+        let primary = group.replicas[0].as_ref().unwrap();
+        assert_eq!(primary.status().dropped_witnesses, group.dead_gateways, "n{full}, {is_in_memory}");
+        group.reboot(&[2]);
+        group.wait(10 * SECOND);
+        // In memory, only their author has the last epochs for sure, and its disk must save the new term.
+        assert!(group.is_serving() || is_in_memory && full == 0, "n{full}: {:?}", group.holding(0));
+    }
+}
