@@ -78,6 +78,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`apply` restarted services whose files only had new times](apply-restarts-for-times.md)
 - [One backup with a clock that was ahead hid all later ones from `restore --at`](backup-from-the-future.md)
 - [A backup that was taken during a restart restored a service that stayed down](backup-of-a-dying-program.md)
+- [A lost copy went to and fro between two failing disks](between-two-failing-disks.md)
 - [A closed pipe stopped commands halfway, and `recover` then ended with success](closed-pipe.md)
 - [Commands that misled, did nothing, or waited in vain](commands-that-mislead.md)
 - [`cp` out changed the targets of symbolic links](copied-link-is-tidied.md)
@@ -227,6 +228,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A flipped bit in a file system's own records was never repaired](damaged-file-system.md)
 - [Other errors were taken for "there is none"](errors-taken-for-nothing.md)
 - [Several exports of a holding service could kill its best copy](exports-at-once.md)
+- [One failing disk held a service after a power cut](failing-disk-after-a-power-cut.md)
 - [What the tests of power cuts and disks found](failures-durability.md)
 - [A node fetched one shared file twice](file-fetched-twice.md)
 - [On a saturated disk, a replica's folder had no bound](folder-without-bound.md)
@@ -242,9 +244,11 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Mending a folder on a full disk stranded a sound store](mending-strands-a-store.md)
 - [A service of 45 MB needed 2.6 GB on a new replica](moved-pages-multiply.md)
 - [A node with no free block could not start after a reboot](no-start-on-a-full-disk.md)
+- [A disk that was full for 8 s stayed full, of the replica's own files](own-log-fills-the-disk.md)
 - [Three seconds of read errors cost replicas their memory and stores](passing-read-errors.md)
 - [A primary whose disk was really full could not be drained, replaced or stopped](really-full-disk.md)
 - [After a power cut, a service with many base files waited for each in turn](reboot-with-many-base-files.md)
+- [A restart needed three times the memory that replicas ran in](restart-needs-more-memory.md)
 - [Under `sandbox --restore-every 20ms`, Python hardly got anywhere](restores-copy-base-files.md)
 - [A run of damage in a log's last write lost what release 0.3 had kept](run-of-damage.md)
 - [`run` chose a node whose disk was full](run-on-a-full-disk.md)
@@ -292,6 +296,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](orders-that-a-gateway-contradicts.md)
 - [A gateway that missed a rally of two old disks accepted a history that had outgrown its record](outgrown-record.md)
 - [Clients wait for a primary whose large packets are lost](primary-loses-large-packets.md)
+- [A primary never counted its own full disk as away](primarys-full-disk.md)
 - [With one machine dead, a second's reboot waited for an operator](reboot-beside-a-dead-machine.md)
 - [A service that had lost two machines for good could never be recovered](recover-from-one-copy.md)
 - [A recovery went ahead beside a living majority that a gateway still heard from](recovery-beside-a-majority.md)

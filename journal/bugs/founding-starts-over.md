@@ -16,3 +16,4 @@ Area: Replication
   The test now waits until the replica has loaded its store. An independent check, by a model, found it as strict for this bug.
 - **A store that was never made.** That other order is mended too. If the folder has no format, log or checkpoint, and has had none for a lease's length, the node reports that the replica has nothing (`node/src/daemon/keeper.rs`).
   Test: `a_recovery_does_without_a_replica_*`. A store that exists and can't be opened may have the best copy, so a recovery still waits for that.
+- **A store whose syncs fail** now [opens](failing-disk-after-a-power-cut.md), and says what it has. Test: `a_recovery_goes_on_beside_*`. The marked test has a disk that gives no reads in its place.

@@ -195,7 +195,11 @@ impl<'a> Health<'a> {
 
     /// Such a replica may keep up from memory, but could not help to elect a primary.
     pub fn has_disk_error(&self, node: NodeId) -> bool {
-        self.replicas().any(|(from, replica)| from == node && replica.disk_error.is_some())
+        self.failing_disks().any(|it| it == node)
+    }
+
+    pub fn failing_disks(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas().filter(|(_, replica)| replica.disk_error.is_some()).map(|(node, _)| node)
     }
 
     /// Whether it is no use waiting for a copy there.

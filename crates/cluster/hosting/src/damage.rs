@@ -13,7 +13,7 @@ use bytes::Bytes;
 use image::store::{self, Recovered, StoreError};
 use image::{BlobStore, Image};
 use model::Surviving;
-use replica::Entry;
+use replica::{Entry, Mark};
 use state::ContentHash;
 use wire::Term;
 
@@ -89,6 +89,25 @@ pub fn epoch_in(stored: store::Entry) -> Option<Bytes> {
     entry(stored).epoch()
 }
 
+pub const SETTLING: store::Settling = store::Settling { outline: |it| entry(it.clone()).outline(), settle };
+
+fn settle(mark: &store::Mark, outlines: Vec<store::Entry>, most: usize) -> Option<store::Mark> {
+    let (mark, mut log) = (mark_of(mark.clone()), Vec::from_iter(outlines.into_iter().map(entry)));
+    // In state version 1 the last entry may be void.
+    log.pop();
+    let (committed, _) = mark.committed_part(&log);
+    let settled = Some(&committed[..most.min(committed.len())]).filter(|it| !it.is_empty())?;
+    mark.after(settled).ok().map(stored_mark)
+}
+
+pub fn mark_of(store::Mark { index, term, note }: store::Mark) -> Mark {
+    Mark { index, term: Term(term), note }
+}
+
+pub fn stored_mark(Mark { index, term, note }: Mark) -> store::Mark {
+    store::Mark { index, term: term.0, note }
+}
+
 /// The blobs that these entries add to an image, each with its entry's index.
 pub fn blobs_added(entries: &[store::Entry]) -> Result<Vec<(u64, ContentHash)>> {
     let mut added = Vec::new();
@@ -99,8 +118,13 @@ pub fn blobs_added(entries: &[store::Entry]) -> Result<Vec<(u64, ContentHash)>> 
 }
 
 /// Hashes each, which removes the damaged ones. Returns those, and the ones that were missing.
-pub fn lost_blobs(blobs: &BlobStore, needed: &BTreeSet<ContentHash>) -> Result<BTreeSet<ContentHash>> {
-    let lost = image::failing_blobs(&Vec::from_iter(needed.iter().copied()), |blob| blobs.verify(blob));
+pub fn lost_blobs(
+    blobs: &BlobStore,
+    needed: &BTreeSet<ContentHash>,
+    after_each: impl Fn() + Sync,
+) -> Result<BTreeSet<ContentHash>> {
+    let verify = |blob| blobs.verify(blob).inspect(|_| after_each());
+    let lost = image::failing_blobs(&Vec::from_iter(needed.iter().copied()), verify);
     Ok(BTreeSet::from_iter(lost.context("can't check the base files")?))
 }
 
@@ -151,7 +175,7 @@ impl Salvage {
     ) -> Result<Option<(u64, ContentHash)>> {
         let Recovered { image, entries, .. } = &self.0;
         let needed = Vec::from_iter(image.blobs().map(|blob| (0, blob)).chain(blobs_added(entries)?));
-        let mut lost = lost_blobs(blobs, &needed.iter().map(|(_, blob)| *blob).collect())?;
+        let mut lost = lost_blobs(blobs, &needed.iter().map(|(_, blob)| *blob).collect(), || {})?;
         Ok(needed.into_iter().find(|(_, blob)| lost.remove(blob) && !fetch(*blob)))
     }
 

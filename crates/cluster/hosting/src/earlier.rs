@@ -10,9 +10,8 @@ use anyhow::Result;
 use image::store::{self, Recovered};
 use image::{BlobStore, Export};
 use replica::Mark;
-use wire::Term;
 
-use crate::damage::{entry, epoch_in};
+use crate::damage::{entry, epoch_in, mark_of};
 use crate::folder::EARLIER;
 
 /// It is deleted when this is dropped, which takes a while.
@@ -37,8 +36,7 @@ impl Earlier {
     pub fn read(&self, blobs: BlobStore) -> Result<(Mark, Export)> {
         let Recovered { mut image, mark, entries, .. } = store::read_if_sound(&self.0, epoch_in)?;
         let log = Vec::from_iter(entries.into_iter().map(entry));
-        let (committed, mark) =
-            Mark { index: mark.index, term: Term(mark.term), note: mark.note }.committed_part(&log);
+        let (committed, mark) = mark_of(mark).committed_part(&log);
         image.use_blobs(blobs);
         for (index, epoch) in committed.iter().filter_map(|entry| Some((entry.index, entry.epoch()?))) {
             image.apply(index, &epoch)?;

@@ -42,8 +42,8 @@ pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
         process_vm_writev, perf_event_open, pkey_alloc, pkey_free, pkey_mprotect]),
     // Files.
     (Rule::Allow, &[openat, openat2, open, pread64, pwrite64, preadv, pwritev, lseek, fsync, fdatasync, fallocate,
-        ftruncate, fadvise64, flock, statx, fstat, newfstatat, getdents64, readlink, readlinkat, mkdir, rmdir, unlink, unlinkat,
-        rename, renameat, renameat2, getcwd, copy_file_range]),
+        ftruncate, fadvise64, flock, statx, fstat, fstatfs, newfstatat, getdents64, readlink, readlinkat, mkdir, rmdir, unlink,
+        unlinkat, rename, renameat, renameat2, getcwd, copy_file_range]),
     // Peers and gateways.
     (Rule::AllowOnly(0, &[libc::AF_INET, libc::AF_INET6]), &[socket]),
     // A datagram socket could send to any name.

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use anyhow::{Result, anyhow, bail, ensure};
 use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
 use bytes::Bytes;
-use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, set_aside};
+use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, mark_of, set_aside, stored_mark};
 use hosting::earlier::Earlier;
 use hosting::folder;
 use hosting::marker::MarkerFile;
@@ -37,10 +37,16 @@ const LONGEST_SYNC: Duration = Duration::from_secs(10);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// Time enough to ask each of the other nodes for a base file.
 const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
+/// A replica whose store can't be opened says so to its peers for this long, before the next process tries again.
+const WITHOUT_STORE: Duration = Duration::from_secs(2);
+/// More room than this makes no difference to the replica.
+const AMPLE_ROOM: u64 = 1 << 30;
 
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
+    /// If not, the store only stands in for one.
+    is_open: bool,
     /// Until that has a seat.
     second_chance: Option<SecondChance>,
     turns: CheckpointTurns,
@@ -63,6 +69,7 @@ pub(super) struct Disk {
     was_failing: bool,
     /// What the replica was last told.
     image_size: u64,
+    room: u64,
     /// Whether files wait for a disk that takes no writes, or takes them too slowly.
     is_hampered: bool,
     is_backlogged: bool,
@@ -75,12 +82,19 @@ impl Disk {
         self.store.had_broken_write()
     }
 
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
     /// empty, and is repaired from the other replicas. With a loader, the image is empty so far.
+    ///
+    /// After a power cut the others must hear each replica. So if the disk fails and the last process `has_failed` too,
+    /// this one goes on for a while as one that has nothing and can't save. That would cost one with a marker its vote.
     pub fn open(
         folder: &Path,
         marker: MarkerFile,
-        (options, turns): (store::Options, CheckpointTurns),
+        (options, turns, has_failed): (store::Options, CheckpointTurns, bool),
         blobs: &BlobStore,
         waker: Arc<Waker>,
     ) -> Result<(Self, (Option<Loader>, Image), Saved)> {
@@ -88,21 +102,28 @@ impl Disk {
         let wake = move || drop(for_store.wake());
         second_chance::put_back(folder)?;
         Earlier::left_over(folder).into_iter().for_each(Earlier::delete_later);
-        let (mut store, Recovered { meta, mut image, mut mark, entries }) =
-            match Store::open(folder, options.clone(), epoch_in, wake.clone()) {
-                Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
-                opened => opened?,
-            };
+        let opened = Store::open(folder, options.clone(), epoch_in, wake.clone());
+        let is_open = opened.is_ok();
+        let (mut store, Recovered { meta, mut image, mut mark, entries }) = match opened {
+            Err(cause @ (StoreError::Disk(_) | StoreError::Full)) if has_failed && marker.get().is_none() => {
+                Store::out_of_reach(folder, options.clone(), cause, WITHOUT_STORE)?
+            }
+            Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
+            opened => opened?,
+        };
         if store.had_broken_write() {
             tracing::warn!(
                 "the log ends in a write that a power cut has torn, or that is damaged: starting without it"
             );
         }
-        import(folder, &mut store, &mut image, &mut mark)?;
-        let second_chance = SecondChance::watch(folder, options, wake)?;
+        if is_open {
+            import(folder, &mut store, &mut image, &mut mark)?;
+        }
+        let second_chance =
+            is_open.then(|| SecondChance::watch(folder, options, wake)).transpose()?.flatten();
         let logged = blobs_added(&entries).map_err(|damage| set_aside(folder, damage))?;
         let needed = BTreeSet::from_iter(image.blobs().chain(logged.iter().map(|(_, blob)| *blob)));
-        let lost = lost_blobs(blobs, &needed)?;
+        let lost = lost_blobs(blobs, &needed, || {})?;
         let entries = Vec::from_iter(entries.into_iter().map(entry));
         // No other replica need have what only an uncommitted entry names, and none could then follow this log.
         let committed = entries.iter().map(Entry::committed_before).max().unwrap_or(0);
@@ -117,8 +138,7 @@ impl Disk {
         }
         // The last process may have fetched one again, and not synced it.
         store.need_blobs(needed.difference(&lost).copied().collect());
-        let mark = Mark { index: mark.index, term: Term(mark.term), note: mark.note };
-        let saved = Saved { meta, mark, entries, marker: marker.get() };
+        let saved = Saved { meta, mark: mark_of(mark), entries, marker: marker.get() };
         let loader = store.take_loader();
         Ok((
             Self {
@@ -138,7 +158,9 @@ impl Disk {
                 sync_wait: None,
                 was_hanging: false,
                 was_failing: false,
+                is_open,
                 image_size: 0,
+                room: u64::MAX,
                 is_hampered: false,
                 is_backlogged: false,
                 backlogged_since: None,
@@ -183,7 +205,7 @@ impl Disk {
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.written = Position { term: mark.term, index: mark.index };
         self.store.forgo_blobs(self.base_files.drop_entries(0));
-        self.store.install(stored(mark), basis, image);
+        self.store.install(stored_mark(mark), basis, image);
     }
 
     pub fn save_imported(&mut self, chunk: Bytes, size: u64, image: &Image) {
@@ -217,9 +239,9 @@ impl Disk {
         }
         if let Some(mark) = replica.checkpoint_mark() {
             self.turns.note_begun(now);
-            self.store.checkpoint(stored(mark), image);
+            self.store.checkpoint(stored_mark(mark), image);
         } else if let Some(mark) = replica.mark().filter(|_| need == Need::Overdue) {
-            self.store.checkpoint_ahead(stored(mark), image);
+            self.store.checkpoint_ahead(stored_mark(mark), image);
         }
     }
 
@@ -310,6 +332,17 @@ impl Disk {
         }
     }
 
+    /// In steps, so that the replica is seldom told.
+    fn tell_room(&mut self, replica: &mut TimedReplica) {
+        let room = match self.store.room_for_log() {
+            AMPLE_ROOM.. => u64::MAX,
+            bytes => bytes.checked_ilog2().map_or(0, |bits| 1 << bits),
+        };
+        if std::mem::replace(&mut self.room, room) != room {
+            replica.tell(Input::DiskRoom(room));
+        }
+    }
+
     /// Tells the replica whether the disk hampers it, and of the latest sync that has finished. An error ends the replica.
     pub fn tell_progress(
         &mut self,
@@ -329,6 +362,7 @@ impl Disk {
             self.tell_backlog(image, replica);
             self.tell_size(image, replica);
         }
+        self.tell_room(replica);
         self.backlogged_since = self.backlogged_since.or(Some(now)).filter(|_| self.is_backlogged);
         let is_hampered = self
             .backlogged_since
@@ -442,17 +476,13 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
         }
         let founders = Mark::of_import(image.index(), term, placement.members.iter().map(|it| it.node));
         *mark = store::Mark { index: founders.index, term: founders.term.0, note: founders.note.clone() };
-        store.install(stored(founders), 0, image);
+        store.install(stored_mark(founders), 0, image);
         let ticket = store.sync();
         while store.durable()? < ticket {
             thread::sleep(Duration::from_millis(10));
         }
     }
     Ok(fs::remove_file(snapshot)?)
-}
-
-fn stored(mark: Mark) -> store::Mark {
-    store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
 }
 
 #[cfg(test)]

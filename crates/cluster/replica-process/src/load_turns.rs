@@ -38,7 +38,7 @@ pub(super) struct LoadTurns {
     asked_at: Option<Instant>,
     orders: Orders,
     precedence: Option<Precedence>,
-    /// When a thread last came for its turn.
+    /// When a thread last came for its turn, or had checked a base file.
     last_call: Instant,
 }
 
@@ -80,6 +80,10 @@ impl LoadTurns {
 
     pub fn set_precedence(&mut self, precedence: Precedence) {
         self.precedence = Some(precedence);
+    }
+
+    pub fn note_progress(&mut self, now: Instant) {
+        self.last_call = now;
     }
 
     pub fn stood_still_for(&self, now: Instant) -> Duration {

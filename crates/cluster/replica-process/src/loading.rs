@@ -36,9 +36,11 @@ impl Loading {
         blobs: BlobStore,
         waker: Arc<Waker>,
     ) -> Result<Self> {
+        let hashing = turns.clone();
         let load = move || {
             let loaded = loader.load(empty)?;
-            let lost = lost_blobs(&blobs, &loaded.image.blobs().collect())?;
+            let note_progress = || load_turns::lock(&hashing).note_progress(Instant::now());
+            let lost = lost_blobs(&blobs, &loaded.image.blobs().collect(), note_progress)?;
             Ok((loaded, lost))
         };
         // The event loop reads the daemon's orders from now on.

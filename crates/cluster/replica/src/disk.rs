@@ -67,10 +67,13 @@ pub(crate) struct Disk {
     durability: Durability,
     backlog_limit: u64,
     pub image_size: u64,
+    pub room: u64,
     written: u64,
     durable: u64,
     written_hard_state: HardState,
-    durable_hard_state: HardState,
+    /// What was read at the start may never have been synced.
+    durable_hard_state: Option<HardState>,
+    has_failed: bool,
     written_evidence: Evidence,
     wants_evidence: bool,
     marker: Marker,
@@ -96,7 +99,7 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// The log counts only after a sync, which covers the base files that it names. That writes nothing.
+    /// The log and the vote count only after a sync, which covers the log's base files too. That writes nothing.
     pub fn new(
         config: &Config,
         (hard_state, evidence): (HardState, &Evidence),
@@ -111,16 +114,18 @@ impl Disk {
             durability: config.durability,
             backlog_limit: config.limits.disk_backlog,
             image_size: u64::MAX,
+            room: u64::MAX,
             written: last,
             durable: 0,
             written_hard_state: hard_state,
-            durable_hard_state: hard_state,
+            durable_hard_state: None,
+            has_failed: false,
             written_evidence: evidence.clone(),
             wants_evidence: false,
             is_marker_lowered: false,
             demanded: (last > 0).then_some((1, last)),
             basis: None,
-            needs_sync: last > 0,
+            needs_sync: true,
             is_to_be_tried: false,
             loose_bytes: 0,
             backlog: 0,
@@ -149,7 +154,7 @@ impl Disk {
     }
 
     pub fn holds(&self, hard_state: HardState) -> bool {
-        self.durable_hard_state == hard_state
+        self.durable_hard_state == Some(hard_state)
     }
 
     /// How far the disk's log goes, unless it has to be replaced.
@@ -168,6 +173,21 @@ impl Disk {
     /// With durability `memory` nothing may ask for a sync, and a disk that hangs or fails would go unnoticed.
     pub fn try_out(&mut self) {
         self.is_to_be_tried = self.durability == Durability::Memory && self.syncs.is_empty();
+    }
+
+    pub fn note_failure(&mut self) {
+        self.has_failed = true;
+        self.try_out();
+    }
+
+    /// Whether it has given an error, and has finished no sync since the start.
+    pub fn has_only_failed(&self) -> bool {
+        self.has_failed && self.durable_hard_state.is_none()
+    }
+
+    /// How many bytes of entries it should be given before the next checkpoint.
+    pub fn room_for_entries(&self) -> u64 {
+        self.room.max(self.backlog_limit / 16)
     }
 
     pub fn note_entry(&mut self, entry: &Entry) {
@@ -227,7 +247,7 @@ impl Disk {
     pub fn note_synced(&mut self, now: Moment, id: SyncId) {
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.id <= id) {
             self.durable = self.durable.max(sync.through);
-            self.durable_hard_state = sync.hard_state;
+            self.durable_hard_state = Some(sync.hard_state);
             self.backlog -= sync.bytes;
             self.last_sync_took = now - sync.asked;
             if sync.id > self.marked_ahead_of {
@@ -263,13 +283,20 @@ impl Disk {
             (self.written_hard_state, self.written_evidence) = (hard_state, evidence.clone());
             self.needs_sync = true;
         }
-        self.basis = self.basis.or((self.written < log.base().index).then_some(self.written));
+        // A checkpoint would come only after all of these entries.
+        let lacks_room = |image: &Summary| {
+            self.written < image.position.index
+                && log.bytes_between(self.written, image.position.index) > self.room_for_entries()
+        };
+        let needs_image = self.written < log.base().index || image.is_some_and(lacks_room);
+        self.basis = self.basis.or(needs_image.then_some(self.written));
         if let Some((image, basis)) = image.zip(self.basis).filter(|_| self.syncs.is_empty()) {
             actions.push_back(Action::Install { mark: image.to_mark(), basis });
             (self.written, self.basis, self.needs_sync) = (image.position.index, None, true);
         }
         // A checkpoint waits behind the backlog, so this bounds the log on the disk too.
-        let most_backlog = self.image_size.clamp(self.backlog_limit / 8, self.backlog_limit);
+        let most_backlog =
+            self.image_size.clamp(self.backlog_limit / 8, self.backlog_limit).min(self.room_for_entries());
         while let Some(entry) = log.get(self.written + 1) {
             if self.basis.is_some() || self.backlog >= most_backlog {
                 break;

@@ -96,6 +96,11 @@ impl Entry {
         trailer.map_or(0, |number| u64::from_le_bytes(*number))
     }
 
+    /// Its bytes, less those of an epoch's payload. They serve as well for [`Mark::after`].
+    pub fn outline(&self) -> Bytes {
+        self.bytes.slice(self.epoch().map_or(0, |payload| payload.len())..)
+    }
+
     fn kind(&self) -> Option<Kind> {
         let [.., tag] = self.bytes.last_chunk::<TRAILER>()?;
         [Kind::Epoch, Kind::SyncedEpoch, Kind::Membership, Kind::ReportedEpoch]
@@ -151,6 +156,14 @@ impl Mark {
         let part = &log[..log.partition_point(|entry| entry.index <= committed)];
         let (term, index) = part.last().map_or((self.term, self.index), |last| (last.term, last.index));
         (part, Self { term, index, note: Vec::new() })
+    }
+
+    /// Of an image that has these entries too, if they can follow this mark.
+    pub fn after(&self, entries: &[Entry]) -> Result<Self, Malformed> {
+        let mut summary = Summary::read(self)?;
+        Entry::check_all(summary.position, entries)?;
+        entries.iter().for_each(|entry| summary.include(entry));
+        Ok(summary.to_mark())
     }
 
     /// For an image that comes from another group. Nobody holds its seats, so only

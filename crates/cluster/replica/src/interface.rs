@@ -55,7 +55,7 @@ impl Default for Limits {
     }
 }
 
-/// What the disk held at start, which the host has synced. The default is an empty disk. The host's image is that of `mark`.
+/// What the disk held at start. None of it counts before the first sync. The default is an empty disk. The host's image is that of `mark`.
 #[derive(Clone, Debug, Default)]
 pub struct Saved {
     /// The last [`Action::SetMeta`].
@@ -163,6 +163,8 @@ pub enum Input {
     Loading(bool),
     /// About how many bytes the image has. A disk that falls further behind than that had better get the image.
     ImageSize(u64),
+    /// About how many bytes the disk's log may grow, and still leave room for the image. It gets that in the place of more.
+    DiskRoom(u64),
     /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it
     /// acknowledges nothing more, and runs no program.
     LacksFiles(bool),

@@ -45,11 +45,16 @@ impl Local {
         matches!(self.load, Load::Reading { .. })
     }
 
-    /// Whether the log holds all that it may of entries which have come while the image is read.
-    pub fn has_outrun_load(&self) -> bool {
-        let Load::Reading { began_at, .. } = self.load else { return false };
+    /// The bytes of the entries that have come while the image is read.
+    fn awaiting_load(&self) -> u64 {
+        let Load::Reading { began_at, .. } = self.load else { return 0 };
         let last = self.log().last().index;
-        self.log().bytes_between(began_at.min(last), last) >= self.config.limits.log_for_catch_up
+        self.log().bytes_between(began_at.min(last), last)
+    }
+
+    /// Whether the log holds all that it may of those. No checkpoint can free their room on the disk either.
+    pub fn has_outrun_load(&self) -> bool {
+        self.awaiting_load() >= self.config.limits.log_for_catch_up.min(self.disk.room_for_entries())
     }
 
     /// The primary repeats its order, which is carried out once the image is there.
@@ -68,7 +73,10 @@ impl Replica {
 
     pub fn precedence(&self, now: Moment) -> Precedence {
         let local = &self.local;
-        if local.has_outrun_load() || matches!(local.load, Load::Reading { is_missed: true, .. }) {
+        // All that it takes meanwhile stays in memory, beside the image.
+        let is_pressed =
+            local.has_outrun_load() || local.awaiting_load() >= local.config.limits.log_for_catch_up / 4;
+        if is_pressed || matches!(local.load, Load::Reading { is_missed: true, .. }) {
             return Precedence::Awaited;
         } else if self.has_primary(now) {
             return Precedence::Spare;

@@ -387,7 +387,7 @@ impl Local {
 
     /// Returns whether that is news.
     pub fn judge_disk(&mut self, now: Moment) -> bool {
-        let is_stuck = self.disk.is_stuck(now, OVERDUE);
+        let is_stuck = self.disk.is_stuck(now, OVERDUE) || self.disk.has_only_failed();
         std::mem::replace(&mut self.cannot_save, is_stuck) != is_stuck
     }
 

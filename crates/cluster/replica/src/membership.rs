@@ -158,7 +158,7 @@ impl Membership {
         [&self.voters[..], &self.outgoing[..]].into_iter().filter(|set| !set.is_empty())
     }
 
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
+    pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.voters.iter().chain(self.outgoing.iter().filter(|member| !self.voters.contains(member)))
     }
 

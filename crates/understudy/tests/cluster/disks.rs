@@ -307,17 +307,27 @@ fn one_disk_may_have_an_unreadable_sector_after_a_power_cut_of_all() {
 /// The first node would lead the rally, and the last only has to pledge.
 #[test]
 fn one_disk_may_be_full_after_a_power_cut_of_all() {
+    cut_power_beside([(1, "full"), (3, "full")]);
+}
+
+#[test]
+fn one_disk_may_fail_its_syncs_or_its_reads_too_after_a_power_cut_of_all() {
+    cut_power_beside([(1, "failing"), (2, "down")]);
+}
+
+fn cut_power_beside(faults: [(u16, &str); 2]) {
     let cluster = three_nodes();
     let mut log = Log::start(&cluster, "--durability disk");
-    for (megabyte, full) in (0..).zip([1, 3].map(Machine::Node)) {
+    for (megabyte, (node, fault)) in (0..).zip(faults) {
+        let victim = Machine::Node(node);
         log.each("append_plain", megabyte..megabyte + 1);
         cluster.await_state("log", State::Protected);
         cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
-        cluster.lab.set_disk_fault(full, Some(DiskFault::Full)).unwrap();
+        fs::write(cluster.lab.disk_fault_file(victim), fault).unwrap();
         cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
         log.each("check_plain", 0..megabyte + 1);
         cluster.await_state("log", State::Degraded);
-        cluster.lab.set_disk_fault(full, None).unwrap();
+        cluster.lab.set_disk_fault(victim, None).unwrap();
     }
     cluster.await_state("log", State::Protected);
 }

@@ -87,14 +87,29 @@ fn a_recovery_goes_on_from_the_only_copy_though_its_disk_takes_no_writes() {
     );
 }
 
+/// After a power cut, one disk is empty and another has this fault. Returns the latter's node.
+fn leave_one_sound_copy(cluster: &TestCluster, fault: &str) -> Machine {
+    let (_, nodes @ [source, emptied, failing]) = Counter::start(cluster);
+    strike(cluster, Action::Kill, nodes);
+    fs::write(cluster.lab.disk_fault_file(failing), fault).unwrap();
+    strike(cluster, Action::Wipe, [emptied]);
+    strike(cluster, Action::Restart, [source, failing]);
+    failing
+}
+
+#[test]
+fn a_recovery_goes_on_beside_a_copy_whose_disk_fails_its_syncs() {
+    let cluster = three_nodes();
+    leave_one_sound_copy(&cluster, "failing");
+    await_hold(&cluster, "understudy recover");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 5).count(1);
+}
+
 #[test]
 fn a_recovery_goes_on_though_a_replica_cannot_open_its_store() {
     let cluster = three_nodes();
-    let (_, nodes @ [source, emptied, failing]) = Counter::start(&cluster);
-    strike(&cluster, Action::Kill, nodes);
-    cluster.lab.set_disk_fault(failing, Some(DiskFault::Failing)).unwrap();
-    strike(&cluster, Action::Wipe, [emptied]);
-    strike(&cluster, Action::Restart, [source, failing]);
+    let failing = leave_one_sound_copy(&cluster, "down");
     await_hold(&cluster, "the disk failed");
     let _recovery = Companion(cluster.command("recover kv --accept-loss").spawn().unwrap());
     let waiting = format!("recovery waits to hear what {failing} holds");

@@ -1,4 +1,4 @@
-//! The best node for a replica: in a rack of its own, with a kept copy, lightly loaded, and among the right partners.
+//! The best node for a replica: one that is not known to fail, in a rack of its own, with a kept copy, lightly loaded, and among the right partners.
 //!
 //! Any two nodes that share a service stop it by failing together. But a node's failovers and rebuilds should fall on
 //! many others. So it takes new partners until it has [`PARTNERS`], and then keeps to those: its services gather in
@@ -42,7 +42,7 @@ impl Planner<'_> {
         self.searches.set(self.searches.get() + 1);
         let beside = Vec::from_iter(need.beside.iter().filter_map(|node| self.loads.get(node)));
         let rack_mates = |load: &Load| beside.iter().filter(|it| it.rack == load.rack).count();
-        let first = |load: &Load| (rack_mates(load), load.is_doubted, !load.keeps(need.service));
+        let first = |load: &Load| (load.is_doubted, rack_mates(load), !load.keeps(need.service));
         let weight = |load: &Load| load.replicas + cost_of_copy(load, need);
         let rank = |load: &Load| {
             let pairs: i32 = beside.iter().map(|it| cost_of_pair(it, load)).sum();

@@ -69,7 +69,7 @@ pub struct Load<'a> {
     pub alive: bool,
     /// Others stand in for it, and it will soon be either back or down.
     pub is_absent: bool,
-    /// A replica on it has lately failed to catch up, so it is the last choice.
+    /// A replica on it can't save, or has lately failed to catch up. It gets only what has nowhere else to go.
     pub is_doubted: bool,
     pub draining: bool,
     /// It keeps its replicas, and takes no more.

@@ -152,6 +152,11 @@ impl<'a> Planner<'a> {
         let primary = service.placement.hand_to.or(health.primary());
         self.count(&service.placement, primary, Demand::of(service, health), 1);
         service.stand_in.inspect(|it| self.note_absent(it.absent));
+        health.failing_disks().for_each(|node| self.doubt(node));
+    }
+
+    fn doubt(&mut self, node: NodeId) {
+        self.loads.entry(node).and_modify(|load| load.is_doubted = true);
     }
 
     /// Places a new service. The first member is to be its primary.
@@ -181,7 +186,7 @@ impl<'a> Planner<'a> {
         let no_room = || Refusal::NoRoom(replicas, ByteSize(demand.memory), self.obstacles(need));
         let primary = self
             .candidates(need)
-            .min_by_key(|load| (load.is_hot(), load.primaries, load.replicas))
+            .min_by_key(|load| (load.is_doubted, load.is_hot(), load.primaries, load.replicas))
             .ok_or_else(no_room)?
             .id;
         let mut members = match replicas {

@@ -45,7 +45,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             cases.push((Cow::Borrowed(service), health));
         }
     }
-    timers.doubted().for_each(|node| _ = planner.loads.entry(node).and_modify(|load| load.is_doubted = true));
+    timers.doubted().for_each(|node| planner.doubt(node));
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
@@ -321,7 +321,8 @@ impl Pass<'_> {
         if self.open_racks.is_subset(&racks) {
             return Outcome::Nowhere;
         }
-        let is_fit = |load: &Load| !racks.contains(&load.rack) && !timers.is_silent(load.id);
+        let is_fit =
+            |load: &Load| !racks.contains(&load.rack) && !timers.is_silent(load.id) && !load.is_doubted;
         let outcome = self.try_move(service, absent, REPAIRS, is_fit);
         if let Some(node) = service.placement.members.into_iter().find(|node| !before.contains(node)) {
             service.to_mut().stand_in = Some(StandIn { node, absent });
@@ -390,7 +391,7 @@ impl Pass<'_> {
                     fleet.spread_of(beside.iter().copied().chain([load.id])) >= fleet.spread_of(members)
                 };
                 self.try_move(service, primary, BALANCE, |load| {
-                    is_fit(load) && timers.has_settled(load.id) && keeps_racks(load)
+                    is_fit(load) && !load.is_doubted && timers.has_settled(load.id) && keeps_racks(load)
                 });
             }
             _ => {}
@@ -420,6 +421,7 @@ impl Pass<'_> {
         let is_better = |target: &Load| {
             let evens_out = overfull || target.replicas + 2 <= replicas && target.stays_cool(millicores);
             (rack_mates(target) < mates || (rack_mates(target) == mates && evens_out))
+                && !target.is_doubted
                 && timers.has_settled(target.id)
                 && !awaiting_returns.contains(&target.id)
         };
@@ -448,8 +450,9 @@ impl Pass<'_> {
         }
         let Some(ideal) = self.planner.choose(need, &allowed) else { return Outcome::Nowhere };
 
-        // A busy node is worth waiting for if the idle ones would cost the service a rack.
+        // A busy node is worth waiting for if the idle ones are doubted, or would cost the service a rack.
         let spread_with = |node| self.planner.fleet.spread_of(beside.iter().copied().chain([node]));
+        let worth = |node| (self.planner.loads[&node].is_doubted, spread_with(node));
         let is_free = |node: &NodeId| self.is_free(*node, ration);
         let target = Some(ideal)
             .filter(is_free)
@@ -460,7 +463,7 @@ impl Pass<'_> {
                 || beside.iter().all(is_free)
         };
         match target {
-            Some(target) if spread_with(target) == spread_with(ideal) && may_all_send() => {
+            Some(target) if worth(target) == worth(ideal) && may_all_send() => {
                 let demand = need.demand;
                 self.planner.replace(service.to_mut(), member, target);
                 self.count_copy(service, demand, |node| node == target);

@@ -34,7 +34,8 @@ impl Planner<'_> {
                 return None;
             }
             let spread_with = |node| self.fleet.spread_of(beside.iter().copied().chain([node]));
-            let to = self.choose(moving, |load| spread_with(load.id) >= spread_with(from))?;
+            let to =
+                self.choose(moving, |load| !load.is_doubted && spread_with(load.id) >= spread_with(from))?;
             Some(EnablingMove { service: other.id, from, to })
         };
         let mut movable = movable.filter(|other| other.id != need.service);

@@ -108,6 +108,7 @@ impl Saver {
         pace: impl Fn(u64) -> Pace + Send + 'static,
     ) -> io::Result<Self> {
         let flow = Arc::clone(&outlet.flow);
+        disk.spares.use_only(&[SPARE]);
         let thread = std::thread::Builder::new().name("store-copy".into()).spawn(move || {
             let saved = outlet.save(&disk, pace);
             outlet.flow.is_over.store(true, Ordering::SeqCst);

@@ -92,12 +92,12 @@ impl Chain {
         self.reaches == unsaved.follows && self.reaches.index > 0
     }
 
-    /// Whether an increment is better than a whole image. It looks at each page's stamp.
-    pub fn has_room_for(&self, unsaved: &Unsaved) -> bool {
+    /// The size of an increment, if that is better than a whole image. It looks at each page's stamp.
+    pub fn increment_for(&self, unsaved: &Unsaved) -> Option<u64> {
         let excess = EXCESS.start + self.last.series % (EXCESS.end - EXCESS.start);
-        self.last.number < MOST_INCREMENTS
-            && self.bytes + unsaved.export.size_in_lines(self.reaches.index)
-                <= unsaved.whole_size + unsaved.whole_size / 100 * excess
+        let size =
+            (self.last.number < MOST_INCREMENTS).then(|| unsaved.export.size_in_lines(self.reaches.index));
+        size.filter(|size| self.bytes + size <= unsaved.whole_size + unsaved.whole_size / 100 * excess)
     }
 
     pub fn increments(self) -> impl Iterator<Item = String> {

@@ -6,6 +6,7 @@
 use std::fs;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::chain::{Chain, Header, Link, WHOLE};
@@ -13,7 +14,7 @@ use super::disk::{BLOCK, Disk, DiskFile, gently};
 use crate::image::Unsaved;
 
 pub const SPARE: &str = "checkpoint.spare";
-const UNFINISHED_INCREMENT: &str = "increment.new";
+pub const UNFINISHED_INCREMENT: &str = "increment.new";
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(10);
@@ -44,33 +45,56 @@ pub enum Basis {
     Copy(Chain),
 }
 
+impl Basis {
+    /// The size of the increment, if that is better than a whole image. A copy's is small, and is not measured.
+    fn increment_for(self, unsaved: &Unsaved) -> Option<u64> {
+        match self {
+            Self::Chain(chain) => chain.increment_for(unsaved),
+            Self::Copy(_) => Some(0),
+        }
+    }
+}
+
 /// Writes an increment to the chain, or else a whole image, asking at every step for the pace after so many bytes.
-/// Returns the chain as it then is, or none if this was abandoned.
+/// It first sets `size` to about what that will take. Returns the chain as it then is, or none if this was abandoned.
 pub fn write(
     disk: &Arc<Disk>,
     header: &Header,
+    (unsaved, basis): (Unsaved, Option<Basis>),
+    size: &AtomicU64,
+    pace: impl Fn(u64) -> Pace,
+) -> io::Result<Option<Chain>> {
+    let basis = basis.filter(|(Basis::Chain(chain) | Basis::Copy(chain))| chain.leads_to(&unsaved));
+    let (basis, name, bytes) = match basis.map(|basis| (basis, basis.increment_for(&unsaved))) {
+        Some((basis, Some(bytes))) => (Some(basis), UNFINISHED_INCREMENT, bytes),
+        _ => (None, SPARE, unsaved.whole_size),
+    };
+    size.store(bytes, Ordering::Relaxed);
+    disk.spares.use_only(&[name, if matches!(basis, Some(Basis::Copy(_))) { SPARE } else { name }]);
+    let chain = write_file(disk, (name, header), unsaved, basis, pace)?;
+    disk.spares.use_only(&[]);
+    Ok(chain)
+}
+
+fn write_file(
+    disk: &Arc<Disk>,
+    (name, header): (&str, &Header),
     unsaved: Unsaved,
     basis: Option<Basis>,
     pace: impl Fn(u64) -> Pace,
 ) -> io::Result<Option<Chain>> {
-    let chain = basis.and_then(|basis| match basis {
-        Basis::Chain(chain) => (chain.leads_to(&unsaved) && chain.has_room_for(&unsaved)).then_some(chain),
-        Basis::Copy(chain) => chain.leads_to(&unsaved).then_some(chain),
-    });
-    let (link, name, mut export) = match chain {
-        Some(chain) => {
-            (chain.last.next(), UNFINISHED_INCREMENT, unsaved.export.in_lines(chain.reaches.index))
-        }
-        None => (Link::first_of_new_series(), SPARE, unsaved.export.whole()),
+    let chain = basis.map(|(Basis::Chain(chain) | Basis::Copy(chain))| chain);
+    let (link, mut export) = match chain {
+        Some(chain) => (chain.last.next(), unsaved.export.in_lines(chain.reaches.index)),
+        None => (Link::first_of_new_series(), unsaved.export.whole()),
     };
     let files = export.refer_to(&disk.pages).map_err(io::Error::other)?;
     let is_awaited = pace(0) == Pace::Awaited;
     if !disk.pages.write_all(is_awaited, || pace(0) == Pace::Abandon).map_err(io::Error::other)? {
         return Ok(None);
     }
-    let file = disk.retries.until_done(|| disk.create(name))?;
-    let mut out =
-        Output::new(file, |file, offset, bytes| disk.retries.until_done(|| file.save(offset, bytes)));
+    let file = disk.persist(|| disk.create(name))?;
+    let mut out = Output::new(file, |file, offset, bytes| disk.persist(|| file.save(offset, bytes)));
     for piece in std::iter::once(link.seal(header, false)).chain(&mut export) {
         if !out.push(&piece, &pace)? {
             return Ok(None);

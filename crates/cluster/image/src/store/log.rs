@@ -22,12 +22,12 @@ use std::time::{Duration, Instant};
 
 use super::batch::{Record, Salt};
 use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
-use super::mending;
+use super::{mending, scan};
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
 const SMALLEST_SEGMENT: u64 = 64 << 10;
-const LARGEST_SEGMENT: u64 = 16 << 20;
+pub const LARGEST_SEGMENT: u64 = 16 << 20;
 /// For batches of this size on average, writing zeros first takes longer than it saves.
 const NOT_WORTH_ZEROS: u64 = 512 << 10;
 const ZEROS_AT_ONCE: usize = 256 << 10;
@@ -78,6 +78,7 @@ pub fn segment_name(file: u64) -> String {
 }
 
 /// Where recovery found a log to end.
+#[derive(Default)]
 pub struct End {
     pub next_batch: u64,
     pub is_exposed: bool,
@@ -135,23 +136,27 @@ pub struct Log {
     /// Oldest first. The last is being written.
     live: VecDeque<Segment>,
     writing: Option<DiskFile>,
-    spare: VecDeque<Segment>,
+    /// Spare segments and the names of left-over files, until the log is [confirmed](Self::confirm).
+    unused: (VecDeque<Segment>, Vec<String>),
     preparing: Option<JoinHandle<io::Result<Segment>>>,
     removing: Option<Removal>,
     round: Round,
 }
 
 impl Log {
-    /// Goes on from the segments that recovery found.
-    pub fn resume(disk: Arc<Disk>, salt: Salt, end: End, segments: Vec<Segment>) -> io::Result<Self> {
+    /// Goes on from the segments that recovery found, once they are [confirmed](Self::confirm).
+    pub fn resume(
+        disk: Arc<Disk>,
+        salt: Salt,
+        end: End,
+        segments: Vec<Segment>,
+        left_over: Vec<String>,
+    ) -> Self {
         let End { next_batch, is_exposed, wants_follower, .. } = end;
         let next_file = segments.iter().map(|segment| segment.file + 1).max().unwrap_or(0);
         let (mut live, spare): (VecDeque<_>, _) = segments.into_iter().partition(|segment| segment.used > 0);
         live.make_contiguous().sort_by_key(|segment| segment.first_batch);
-        let mut writing = live.back().map(|segment| disk.reopen(&segment_name(segment.file))).transpose()?;
-        // The last process may have died between its last write and the sync.
-        writing.iter_mut().try_for_each(DiskFile::sync)?;
-        Ok(Self {
+        Self {
             disk,
             salt,
             is_exposed,
@@ -163,12 +168,34 @@ impl Log {
             next_batch,
             next_file,
             live,
-            writing,
-            spare,
+            writing: None,
+            unused: (spare, left_over),
             preparing: None,
             removing: None,
             round: Round::new(next_batch),
-        })
+        }
+    }
+
+    /// Makes durable what was found: the last process may have died between a write and its sync. Nothing is written,
+    /// deleted or called durable before this.
+    pub fn confirm(&mut self) -> io::Result<()> {
+        let (disk, last, mut tries) = (&self.disk, self.live.back().map(|segment| segment.file), 0);
+        self.writing = disk.retries.until_done(|| {
+            tries += 1;
+            disk.sync_names()?;
+            let mut writing = last.map(|file| disk.reopen(&segment_name(file))).transpose()?;
+            writing.iter_mut().try_for_each(DiskFile::sync).map(|()| writing)
+        })?;
+        // A sync that has failed may have cost the disk what only its cache had.
+        if let Some(file) = last.filter(|_| tries > 1)
+            && !disk.retries.until_done(|| scan::has_batch(disk, self.salt, file, self.next_batch - 1))?
+        {
+            return Err(io::Error::other("it has lost the log's last write, which was never synced"));
+        }
+        let (spare, left_over) = std::mem::take(&mut self.unused);
+        *disk.spares.segments() = spare;
+        disk.spares.use_only(&[]);
+        self.remove_files(left_over)
     }
 
     pub fn next_batch(&self) -> u64 {
@@ -281,9 +308,10 @@ impl Log {
     ) -> io::Result<()> {
         let round = std::mem::replace(&mut self.round, Round::new(self.next_batch));
         let is_quiet = round.was_quiet(Instant::now(), self.next_batch);
-        let mut unused: Vec<_> = self.spare.drain(..self.spare.len().saturating_sub(SLACK)).collect();
+        let mut spare = std::mem::take(&mut *self.disk.spares.segments());
+        let mut unused: Vec<_> = spare.drain(..spare.len().saturating_sub(SLACK)).collect();
         while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
-            self.spare.extend(self.live.pop_front());
+            spare.extend(self.live.pop_front());
         }
         // An installed image ends the entries that were in this segment, and they must not come back.
         if let Some(oldest) = self.live.front_mut() {
@@ -291,15 +319,16 @@ impl Log {
         }
         if is_quiet && first_batch == self.next_batch {
             self.writing = None;
-            self.spare.extend(self.live.drain(..));
+            spare.extend(self.live.drain(..));
         }
         let (mut room, most) = (0, if is_quiet { 0 } else { expected + SLACK as u64 * LARGEST_SEGMENT });
         let fits = |segment: &&Segment| {
             room += segment.size;
             room <= most
         };
-        let kept = self.spare.iter().rev().take_while(fits).count();
-        unused.extend(self.spare.drain(..self.spare.len() - kept));
+        let kept = spare.iter().rev().take_while(fits).count();
+        unused.extend(spare.drain(..spare.len() - kept));
+        *self.disk.spares.segments() = spare;
         self.remove_files(obsolete.chain(unused.iter().map(|segment| segment_name(segment.file))).collect())
     }
 
@@ -325,13 +354,14 @@ impl Log {
     /// Has another thread make a segment, if one will soon be needed.
     pub fn look_ahead(&mut self) -> io::Result<()> {
         if let Some(prepared) = self.preparing.take_if(|thread| thread.is_finished()) {
-            self.spare.push_back(prepared.join().expect("preparing a segment doesn't panic")?);
+            let segment = prepared.join().expect("preparing a segment doesn't panic")?;
+            self.disk.spares.segments().push_back(segment);
         }
         let filling = self.live.back().is_some_and(|segment| {
             let batches = self.next_batch.saturating_sub(segment.first_batch);
             segment.used > segment.size / 4 && segment.used < batches * NOT_WORTH_ZEROS
         });
-        if filling && self.spare.is_empty() && self.preparing.is_none() {
+        if filling && self.preparing.is_none() && self.disk.spares.segments().is_empty() {
             let (disk, segment) = (Arc::clone(&self.disk), self.new_segment());
             self.preparing = Some(shortage::spawn("store-prepare", move || {
                 fill_with_zeros(&disk, &segment).map(|()| segment)
@@ -342,10 +372,15 @@ impl Log {
 
     fn start_segment(&mut self) -> io::Result<()> {
         self.look_ahead()?;
-        let (file, segment) = match self.spare.front() {
-            Some(spare) => {
-                (self.disk.reopen(&segment_name(spare.file))?, self.spare.pop_front().expect("it is there"))
-            }
+        let spare = self.disk.spares.segments().pop_front();
+        let (file, segment) = match spare {
+            Some(spare) => match self.disk.reopen(&segment_name(spare.file)) {
+                Ok(file) => (file, spare),
+                Err(error) => {
+                    self.disk.spares.segments().push_front(spare);
+                    return Err(error);
+                }
+            },
             // Slower flushes, as the file grows, are better than waiting for zeros.
             None => {
                 let segment = self.new_segment();
@@ -379,13 +414,12 @@ impl Drop for Log {
 
 /// In small, synced steps, so that the log's own flush never has much of this to wait for.
 fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
-    let mut file = disk.retries.until_done(|| disk.create(&segment_name(segment.file)))?;
+    let mut file = disk.persist(|| disk.create(&segment_name(segment.file)))?;
     let mut buffer = Vec::new();
     let zeros = &*blocks_for(&mut buffer, ZEROS_AT_ONCE.min(segment.size as usize));
     let run = |offset| (offset, &zeros[..zeros.len().min((segment.size - offset) as usize)]);
     let runs = Vec::from_iter((0..segment.size).step_by(zeros.len()).map(run));
-    runs.chunks(WRITES_TO_A_FLUSH)
-        .try_for_each(|runs| gently(|| disk.retries.until_done(|| file.save_runs(runs))))
+    runs.chunks(WRITES_TO_A_FLUSH).try_for_each(|runs| gently(|| disk.persist(|| file.save_runs(runs))))
 }
 
 #[cfg(test)]

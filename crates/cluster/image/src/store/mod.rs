@@ -9,7 +9,7 @@
 //!
 //! The folder levels off at a whole image, a chain and a log of about half that size each, and the files. It has a
 //! second whole image while that is written.
-//! However slow a checkpoint is, the log can't outrun it.
+//! However slow a checkpoint is, the log can't outrun it, or take its `room`.
 
 mod arriving;
 mod batch;
@@ -22,10 +22,14 @@ mod log;
 mod lull;
 mod mending;
 mod pages;
+mod payloads;
 mod reader;
 mod recovery;
+mod replay;
 mod retry;
+mod room;
 mod salvage;
+mod scan;
 mod unread;
 mod writer;
 
@@ -45,7 +49,7 @@ use state::ContentHash;
 
 use self::arriving::Inlet;
 pub use self::arriving::Urgency;
-use self::batch::Record;
+use self::batch::{Record, Salt};
 use self::chain::Chain;
 pub use self::chain::may_have_checkpoint;
 pub use self::deleting::{delete_at_once, delete_gently};
@@ -53,6 +57,7 @@ use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
 pub use self::loader::{Loaded, Loader};
+use self::log::Log;
 use self::lull::Lull;
 use self::recovery::Checkpoint;
 pub use self::recovery::was_never_opened;
@@ -81,7 +86,7 @@ const MOST_SOONER: u64 = 8;
 const FILES_PER_LOG: u64 = 4;
 /// A primary's image grows before its log does, by at most this.
 const AHEAD_OF_LOG: u64 = 32 << 20;
-/// A restart holds the whole log in memory before it applies any, so no more of it than this is excused as growth.
+/// A restart reads a long log twice, so no more of it than this is excused as growth.
 const MOST_GROWTH: u64 = 256 << 20;
 /// A smaller copy is written in less time than the further flushes for saving it as it arrives may take.
 const LARGE_COPY: u64 = 32 << 20;
@@ -100,6 +105,15 @@ pub struct Entry<Payload = Bytes> {
 
 /// Finds the epoch in an entry, if it has one.
 pub type EpochIn = fn(Entry) -> Option<Bytes>;
+
+/// What a store must know of entries to apply most of a long log as it opens, and so not hold it all in memory.
+#[derive(Clone, Copy)]
+pub struct Settling {
+    /// The few bytes that `settle` needs of an entry.
+    pub outline: fn(&Entry) -> Bytes,
+    /// Of outlines that follow a mark, takes those that they show to be committed, up to so many. Returns their mark.
+    pub settle: fn(&Mark, Vec<Entry>, usize) -> Option<Mark>,
+}
 
 /// The place in the log that a checkpoint stands for, and whatever else the caller keeps with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +138,7 @@ pub struct Options {
     pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
     /// A checkpoint of so many bytes is left to a [`Loader`], if the log can be read without it.
     pub puts_off_image_from: Option<u64>,
+    pub settling: Option<Settling>,
 }
 
 /// What a folder held. An old copy of the folder can't be told from a current one: only the other replicas know
@@ -132,7 +147,8 @@ pub struct Recovered {
     /// The last `set_meta`.
     pub meta: Option<Vec<u8>>,
     /// The checkpoint, or the last image that was installed: an empty one and a zero mark if there is none.
-    /// It is also empty if the store has a [loader](Store::take_loader).
+    /// With [`Options::settling`], committed entries may have been applied to it, and the mark is then the last one's.
+    /// It is empty if the store has a [loader](Store::take_loader).
     pub image: Image,
     pub mark: Mark,
     /// The entries after the mark, not applied.
@@ -146,6 +162,9 @@ pub enum StoreError {
     /// Only within this module. It becomes `Corrupt` or `Disk`.
     #[error("{0}")]
     Unread(String),
+    /// Only within this module. The log is then held in memory.
+    #[error("{0}")]
+    Unapplied(String),
     #[error("saved data has format {0}, from a release that this one can't read: install that release again")]
     Version(u8),
     #[error("the disk failed: {0}")]
@@ -165,7 +184,7 @@ impl From<io::Error> for StoreError {
 impl From<&io::Error> for StoreError {
     fn from(error: &io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::StorageFull => Self::Full,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ if shortage::is_cause_of(error) => Self::NoMemory,
             _ => Self::Disk(error.to_string()),
         }
@@ -219,6 +238,10 @@ struct Progress {
     last_excess: AtomicU64,
     checkpoint_size: AtomicU64,
     checkpointed: AtomicU64,
+    /// About what the checkpoint that is being written will take.
+    planned_size: AtomicU64,
+    /// How much longer the log may get, and leave room for a whole checkpoint.
+    room: AtomicU64,
     /// In microseconds, of the quicker of the log's last two flushes.
     flush_time: AtomicU64,
     /// The same for its small batches alone.
@@ -245,6 +268,11 @@ impl Progress {
         self.checkpoint_size.store(chain.bytes.min(whole_size), Ordering::Relaxed);
     }
 
+    /// About what a whole checkpoint would take.
+    fn whole_size(&self) -> u64 {
+        self.checkpoint_size.load(Ordering::Relaxed) + self.growth.load(Ordering::Relaxed)
+    }
+
     /// What a checkpoint would save.
     fn excess(&self) -> u64 {
         self.log_size.load(Ordering::Relaxed).saturating_sub(self.growth.load(Ordering::Relaxed))
@@ -252,7 +280,7 @@ impl Progress {
 
     /// The excess that is worth a checkpoint.
     fn worthwhile(&self, least: u64) -> u64 {
-        least.max((self.checkpoint_size.load(Ordering::Relaxed) + self.growth.load(Ordering::Relaxed)) / 2)
+        least.max(self.whole_size() / 2)
     }
 
     /// The excess at which a checkpoint should wait no longer.
@@ -327,6 +355,7 @@ pub struct Store {
 
 impl Store {
     /// Creates the folder if need be. `wake` is called, on another thread, when `durable` or `trouble` has news.
+    /// What is recovered may not be durable before the first `sync` is done.
     pub fn open(
         folder: &Path,
         options: Options,
@@ -334,9 +363,31 @@ impl Store {
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
         let wake: Wake = Arc::new(wake);
-        unread::judge_at_once(folder, &options, || {
-            Self::try_to_open(folder, options.clone(), epoch_in, wake.clone())
+        let open = |options| Self::try_to_open(folder, options, epoch_in, wake.clone());
+        unread::judge_at_once(folder, &options, || match open(options.clone()) {
+            // An epoch may need a base file from a peer, or a disk that takes writes.
+            Err(StoreError::Unapplied(_)) => open(Options { settling: None, ..options.clone() }),
+            opened => opened,
         })
+    }
+
+    /// Stands in for a store that can't be opened, so that its replica can say that it has nothing to offer. No sync is ever
+    /// done. Its [loader](Self::take_loader) fails with `cause` after `lasts`, or once the disk has begun to give reads.
+    pub fn out_of_reach(
+        folder: &Path,
+        options: Options,
+        cause: StoreError,
+        lasts: Duration,
+    ) -> Result<(Self, Recovered), StoreError> {
+        let disk = Disk::to_read(folder.parent().unwrap_or(folder), Default::default())
+            .map_err(|_| cause.clone())?;
+        let log = Log::resume(disk.clone(), Salt(0), Default::default(), Vec::new(), Vec::new());
+        let recovered =
+            Recovered { meta: None, image: Image::new()?, mark: Mark::default(), entries: Vec::new() };
+        let loader = Loader::in_vain(folder.to_owned(), options, cause, lasts);
+        let (store, _) =
+            Self::new(disk, (log, None), Some(loader), &recovered, Arc::default(), Arc::new(|| {}));
+        Ok((store, recovered))
     }
 
     fn try_to_open(
@@ -351,7 +402,7 @@ impl Store {
         });
         let disk = Disk::open(folder, options.clone(), retries)?;
         options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
-        let progress = Arc::new(Progress::default());
+        let progress = Arc::new(Progress { room: u64::MAX.into(), ..Progress::default() });
         let (log, checkpoint, recovered) =
             recovery::recover(&disk, &progress, epoch_in, &wake).inspect_err(|_| {
                 disk.retries.give_up();
@@ -359,31 +410,45 @@ impl Store {
             })?;
         let (chain, loader) = match checkpoint {
             Checkpoint::Loaded(chain) => (chain, None),
-            Checkpoint::PutOff(found) => {
-                (None, Some(Loader { disk: disk.clone(), checkpoint: *found, wake: wake.clone() }))
+            Checkpoint::PutOff(found, committed) => {
+                (None, Some(Loader::new(disk.clone(), *found, committed, wake.clone())))
             }
         };
         chain.iter().for_each(|chain| progress.note_checkpoint(chain, recovered.image.checkpoint_size()));
+        let (mut store, queue) = Self::new(disk, (log, chain), loader, &recovered, progress, wake.clone());
+        let (writer, thread) =
+            (Arc::clone(&store.writer), std::thread::Builder::new().name("store-log".into()));
+        store.thread = Some(thread.spawn(move || Writer::run(&writer, &queue, &*wake))?);
+        Ok((store, recovered))
+    }
+
+    /// With the jobs for its writer, which has no thread yet.
+    fn new(
+        disk: Arc<Disk>,
+        files: (Log, Option<Chain>),
+        loader: Option<Loader>,
+        recovered: &Recovered,
+        progress: Arc<Progress>,
+        wake: Wake,
+    ) -> (Self, mpsc::Receiver<Job>) {
         let (jobs, queue) = mpsc::channel();
         let writer = Writer::new(
             disk.clone(),
-            (log, chain),
+            files,
             recovered.meta.clone(),
-            options.blobs,
+            disk.options.blobs.clone(),
             &progress,
             jobs.clone(),
         );
-        let writer = Arc::new(Mutex::new(writer));
-        let thread = std::thread::Builder::new().name("store-log".into());
         let store = Self {
             disk,
             jobs,
-            wake: wake.clone(),
+            wake,
             loader,
             arriving: None,
             ahead: None,
-            writer: Arc::clone(&writer),
-            thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &*wake))?),
+            writer: Arc::new(Mutex::new(writer)),
+            thread: None,
             progress,
             unsent: Vec::new(),
             taken: 0,
@@ -396,7 +461,7 @@ impl Store {
             files_checkpointed: 0,
             image_size: recovered.image.touched_bytes(),
         };
-        Ok((store, recovered))
+        (store, queue)
     }
 
     /// Whether the log was found to end in part of a write. A power cut has torn that, or else it had been synced, and is
@@ -490,6 +555,12 @@ impl Store {
     /// Why the disk takes no writes or gives no reads just now. They are tried again, and syncs finish when it does.
     pub fn trouble(&self) -> Option<StoreError> {
         self.disk.retries.error().or_else(|| self.disk.pages.trouble().map(StoreError::Disk))
+    }
+
+    /// How much longer the log may get, and still leave the disk room for the next whole checkpoint.
+    pub fn room_for_log(&self) -> u64 {
+        let is_full = matches!(self.disk.retries.error(), Some(StoreError::Full));
+        if is_full { 0 } else { self.progress.room.load(Ordering::Relaxed) }
     }
 
     /// Whether a page of a file can't be read just now.

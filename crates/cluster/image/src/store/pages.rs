@@ -36,7 +36,7 @@ impl OnDisk {
     }
 
     fn file(&mut self) -> io::Result<&mut DiskFile> {
-        let create = || self.disk.retries.until_done(|| self.disk.create(NAME));
+        let create = || self.disk.persist(|| self.disk.create(NAME));
         let file = self.file.take().map_or_else(create, Ok)?;
         Ok(self.file.insert(file))
     }
@@ -50,7 +50,7 @@ impl Medium for OnDisk {
 
     fn save(&mut self, runs: &[(u64, &[u8])]) -> io::Result<()> {
         let (disk, file) = (Arc::clone(&self.disk), self.file()?);
-        disk.retries.until_done(|| file.save_runs(runs))
+        disk.persist(|| file.save_runs(runs))
     }
 
     fn read_back(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {

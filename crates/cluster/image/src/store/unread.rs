@@ -41,7 +41,7 @@ pub fn judge<T>(
 }
 
 /// Whether any of the folder's files can be read from the disk itself.
-fn gives_reads(folder: &Path, options: &Options) -> bool {
+pub(super) fn gives_reads(folder: &Path, options: &Options) -> bool {
     let read = |path: &Path| -> io::Result<bool> {
         let (mut device, mut buffer) = (writes_of(&options.device), Vec::new());
         if !fs::symlink_metadata(path)?.is_file() {

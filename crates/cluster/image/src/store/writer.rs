@@ -37,6 +37,8 @@ const HEAD_START: u64 = 4 << 20;
 /// A log that is overdue for the next checkpoint grows by at most this many bytes for each that the present one writes.
 const MOST_LEAD: u64 = 2;
 const GLANCE: Duration = Duration::from_millis(1);
+/// The disk is asked for its room again after so many bytes of log.
+const UNMEASURED: u64 = 1 << 20;
 /// An image that is installed for much longer than this would have its replica replaced as one that lags.
 const GENTLE_FOR: Duration = Duration::from_secs(15);
 /// The event loop may write a small batch itself, once several flushes in a row have been quick.
@@ -69,6 +71,8 @@ struct Background {
     number: u64,
     abandon: Arc<AtomicBool>,
     written: Arc<AtomicU64>,
+    /// Whether the log waits for it.
+    is_awaited: Arc<AtomicBool>,
     thread: JoinHandle<io::Result<Option<Saved>>>,
 }
 
@@ -95,6 +99,8 @@ pub struct Writer {
     gathered_size: u64,
     ticket: Option<Ticket>,
     is_unhurried: bool,
+    /// How many bytes of records had been taken when the disk was last asked for its room.
+    measured_at: u64,
     quick_flushes: u32,
     last_flush: Duration,
     checkpoints: u64,
@@ -125,6 +131,7 @@ impl Writer {
             gathered_size: 0,
             ticket: None,
             is_unhurried: false,
+            measured_at: 0,
             quick_flushes: 0,
             last_flush: Duration::ZERO,
             checkpoints: 0,
@@ -135,7 +142,8 @@ impl Writer {
 
     pub fn run(shared: &Mutex<Self>, queue: &Receiver<Job>, wake: &dyn Fn()) {
         let lock = || shared.lock().expect("writing doesn't panic");
-        while let Ok(first) = queue.recv() {
+        let is_confirmed = lock().confirm_log();
+        while is_confirmed && let Ok(first) = queue.recv() {
             let mut writer = lock();
             let batch = writer.log.next_batch();
             let served = writer.serve(std::iter::once(first).chain(queue.try_iter()), wake);
@@ -150,6 +158,36 @@ impl Writer {
         // Nobody is left to hear of a failure here, and the last checkpoint still stands.
         let _ = lock().abandon_checkpoint();
         lock().copy.take().into_iter().for_each(Saver::abandon);
+    }
+
+    fn confirm_log(&mut self) -> bool {
+        self.log.confirm().unwrap_or_else(|error| self.fail(error));
+        self.measure_room();
+        !self.has_failed()
+    }
+
+    fn measure_room(&mut self) {
+        self.measured_at = self.progress.written.load(Ordering::Relaxed) + self.gathered_size;
+        self.progress.room.store(self.disk.room_for_log(self.progress.whole_size()), Ordering::Relaxed);
+    }
+
+    /// Holds back records that would take the room of the checkpoint that is being written, since only that can free the
+    /// log. It is hurried meanwhile. A vote waits too, or the disk could stay full for good.
+    fn await_room(&mut self, records: &[Record]) {
+        let bytes = self.gathered_size + records.iter().map(Record::size).sum::<u64>();
+        if self.progress.written.load(Ordering::Relaxed) + bytes < self.measured_at + UNMEASURED {
+            return;
+        }
+        while let Some(Background { thread, is_awaited, .. }) = &self.background
+            && !thread.is_finished()
+            && !self.log.has_room(bytes)
+            && self.disk.room_for_log(self.progress.planned_size.load(Ordering::Relaxed)) < bytes
+        {
+            is_awaited.store(true, Ordering::Relaxed);
+            self.progress.room.store(0, Ordering::Relaxed);
+            std::thread::sleep(10 * GLANCE);
+        }
+        self.measure_room();
     }
 
     /// Whether writing this much is likely to take no more than one fast flush.
@@ -212,6 +250,7 @@ impl Writer {
                     while !records.is_empty() && self.outruns_checkpoint() {
                         std::thread::sleep(GLANCE);
                     }
+                    self.await_room(&records);
                     // Its own job is behind the backlog, which could use the segments that it frees.
                     if let Some(background) = self.background.take_if(|it| it.thread.is_finished()) {
                         self.flush(wake)?;
@@ -270,10 +309,10 @@ impl Writer {
     }
 
     fn flush(&mut self, wake: &dyn Fn()) -> io::Result<()> {
-        Arc::clone(&self.disk).retries.until_done(|| self.write_gathered())?;
+        Arc::clone(&self.disk).persist(|| self.write_gathered())?;
         if let Some(Ticket(ticket)) = self.ticket.take() {
             if self.log.is_exposed() {
-                self.disk.retries.until_done(|| self.log.write(&[], false))?;
+                self.disk.persist(|| self.log.write(&[], false))?;
             }
             self.progress.durable.store(ticket, Ordering::SeqCst);
             if !self.progress.hushed.load(Ordering::SeqCst) {
@@ -286,8 +325,9 @@ impl Writer {
     /// The last batch may stay the last for long, so any damage to it should be noticed.
     fn prepare_for_lull(&mut self) -> io::Result<()> {
         if self.log.wants_follower() {
-            self.disk.retries.until_done(|| self.log.write(&[], false))?;
+            self.disk.persist(|| self.log.write(&[], false))?;
         }
+        self.measure_room();
         let is_spare_free = self.background.is_none() && self.copy.is_none();
         self.log.remove_files(Vec::from_iter(
             is_spare_free.then(|| checkpoint::retire_spare(&self.disk)).flatten(),
@@ -296,7 +336,7 @@ impl Writer {
 
     fn make_durable(&mut self, mut blobs: Vec<ContentHash>) -> io::Result<()> {
         let Some(store) = self.blobs.as_ref().filter(|_| !blobs.is_empty()) else { return Ok(()) };
-        self.disk.retries.until_done(|| {
+        self.disk.persist(|| {
             let outcome = store.make_durable(&blobs);
             let is_missing = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
             self.progress.awaits_blob.store(is_missing, Ordering::Relaxed);
@@ -322,10 +362,14 @@ impl Writer {
     ) -> impl FnOnce() -> io::Result<Option<Saved>> + use<P> {
         let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
         let (disk, whole_size) = (Arc::clone(&self.disk), unsaved.whole_size);
+        let progress = Arc::clone(&self.progress);
+        progress.planned_size.store(0, Ordering::Relaxed);
         let (basis, before) = (copy.map(Basis::Copy).or(self.chain.map(Basis::Chain)), self.chain);
         self.progress.log_size.store(0, Ordering::Relaxed);
         move || {
-            let Some(chain) = checkpoint::write(&disk, &header, unsaved, basis, pace)? else {
+            let Some(chain) =
+                checkpoint::write(&disk, &header, (unsaved, basis), &progress.planned_size, pace)?
+            else {
                 return Ok(None);
             };
             let keeps_spare = checkpoint::is_spare_of_use(before, chain);
@@ -338,12 +382,14 @@ impl Writer {
         self.copy.take().into_iter().for_each(Saver::abandon);
         let abandon = Arc::new(AtomicBool::new(false));
         let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
-        let began = Instant::now();
+        let (began, is_awaited) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+        let awaited = Arc::clone(&is_awaited);
         let rate = LEAST_RATE.max(progress.log_size.load(Ordering::Relaxed) as f64 / LOG_TIME.as_secs_f64());
         let allowed =
             move |log: u64| (log * CHECKPOINT_SPEED).max((began.elapsed().as_secs_f64() * rate) as u64);
         let pace_after = move |written| match abandoned.load(Ordering::Relaxed) {
             true => Pace::Abandon,
+            false if awaited.load(Ordering::Relaxed) => Pace::Hurried,
             false if written > HEAD_START + allowed(progress.log_size.load(Ordering::Relaxed)) => Pace::Wait,
             false if progress.log_exceeds(LONG_LOG) => Pace::Hurried,
             false => Pace::Gentle,
@@ -364,7 +410,7 @@ impl Writer {
             let _ = jobs.send(Job::CheckpointEnded(number));
             outcome
         })?;
-        self.background = Some(Background { number, abandon, written, thread });
+        self.background = Some(Background { number, abandon, written, is_awaited, thread });
         Ok(())
     }
 
@@ -387,8 +433,14 @@ impl Writer {
         blobs.retain(|blob| !self.durable_blobs.contains(blob));
         self.make_durable(blobs)?;
         let copy = self.copy.take().and_then(Saver::finish).filter(|copy| copy.leads_to(&unsaved));
-        if copy.is_some() || unsaved.export.is_mostly_changed() {
+        // In the log, an increment could take the room of the checkpoint that has to follow it.
+        let whole = unsaved.whole_size;
+        let is_last_room = || self.disk.room() >= whole && self.disk.room_for_log(whole) < whole / 2;
+        if copy.is_some() || unsaved.export.is_mostly_changed() || is_last_room() {
             return self.install_checkpoint(mark, unsaved, copy);
+        }
+        if self.background.is_none() {
+            self.disk.spares.use_only(&[]);
         }
         let (mut changes, disk) = (unsaved.export, Arc::clone(&self.disk));
         changes.wait_for_reads(move || disk.retries.pause());
@@ -439,6 +491,8 @@ impl Writer {
         self.progress.checkpointed.store(index, Ordering::Release);
         let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
         let obsolete = replaced.into_iter().flat_map(Chain::increments).chain(old_spare);
-        self.log.free_before(first_batch, self.progress.expected(), obsolete)
+        self.log.free_before(first_batch, self.progress.expected(), obsolete)?;
+        self.measure_room();
+        Ok(())
     }
 }

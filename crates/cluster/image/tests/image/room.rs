@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -187,4 +189,94 @@ fn an_old_whole_image_is_kept_only_while_each_checkpoint_is_whole() {
     await_that(|| images() == 1);
     drop(running);
     assert!(machine.start().1.image.export(0).eq(image.export(0)));
+}
+
+/// A disk of some size, with one folder on it.
+#[derive(Clone)]
+struct SmallDisk {
+    folder: PathBuf,
+    size: Arc<AtomicU64>,
+}
+
+impl SmallDisk {
+    fn used(&self) -> u64 {
+        let files = fs::read_dir(&self.folder).unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|about| about.len()).sum()
+    }
+
+    fn leave_free(&self, megabytes: u64) {
+        self.size.store(self.used() + megabytes * MEGABYTE, Ordering::Relaxed);
+    }
+
+    fn free(&self) -> u64 {
+        self.size.load(Ordering::Relaxed).saturating_sub(self.used())
+    }
+}
+
+impl Writes for SmallDisk {
+    fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if (offset + bytes.len() as u64).saturating_sub(file.metadata()?.len()) > self.free() {
+            return Err(std::io::ErrorKind::StorageFull.into());
+        }
+        DirectWrites::default().write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &File) -> std::io::Result<()> {
+        file.sync_data()
+    }
+
+    fn free_bytes(&self, _: &File) -> Option<u64> {
+        Some(self.free())
+    }
+}
+
+fn on_a_small_disk(machine: &Machine) -> (SmallDisk, Running, Image) {
+    let disk = SmallDisk { folder: machine.folder(), size: Arc::new(u64::MAX.into()) };
+    let device = disk.clone();
+    let options = Options { device: Some(Arc::new(move || Box::new(device.clone()))), ..Options::default() };
+    let (running, recovered) = machine.open(options).unwrap();
+    let mut image = recovered.image;
+    image.create(HEAP).unwrap();
+    (disk, running, image)
+}
+
+#[test]
+fn a_checkpoint_that_finds_the_disk_full_gets_the_room_of_the_spare_files() {
+    let machine = Machine::new();
+    let (disk, mut running, mut image) = on_a_small_disk(&machine);
+    for _ in 0..2 {
+        rewrite(&mut image, &mut running, 17);
+        running.checkpoint(image.index(), &image);
+    }
+    rewrite(&mut image, &mut running, 3);
+    assert_eq!(megabytes_in(&machine, |name| name == "checkpoint.spare"), 17);
+    // Whatever else goes meanwhile, the increment fits only in that file's place.
+    let needed = megabytes_in(&machine, |name| name == "checkpoint" || name.starts_with("segment")) + 8;
+    disk.size.store(needed * MEGABYTE, Ordering::Relaxed);
+    running.store.checkpoint(mark(image.index()), &image);
+    await_that(|| !running.store.is_checkpointing());
+    disk.leave_free(100);
+    rewrite(&mut image, &mut running, 17);
+    running.checkpoint(image.index(), &image);
+    drop(running);
+    assert!(machine.start().1.image.export(0).eq(image.export(0)));
+}
+
+#[test]
+fn after_a_full_disk_the_backlog_leaves_the_checkpoint_its_room() {
+    let machine = Machine::new();
+    let (disk, mut running, mut image) = on_a_small_disk(&machine);
+    rewrite(&mut image, &mut running, 64);
+    disk.size.store(0, Ordering::Relaxed);
+    running.store.checkpoint(mark(image.index()), &image);
+    await_that(|| running.store.trouble().is_some());
+    assert_eq!(running.store.room_for_log(), 0);
+    let backlog = Vec::from_iter((1..=40).map(|number| entry(image.index() + number, MEGABYTE as usize)));
+    backlog.iter().for_each(|entry| running.store.append(entry.clone()));
+    let ticket = running.store.sync();
+
+    disk.leave_free(76);
+    await_that(|| running.store.durable().unwrap() == ticket && !running.store.is_checkpointing());
+    drop(running);
+    assert!(machine.start().1.entries == backlog);
 }

@@ -46,7 +46,8 @@ impl Machine {
 
     pub fn open(&self, options: Options) -> Result<(Running, Recovered), StoreError> {
         let (wake, news) = mpsc::channel();
-        let options = Options { device: Some(faulty_disk::device(self.0.path().join("fault"))), ..options };
+        let device = options.device.or(Some(faulty_disk::device(self.0.path().join("fault"))));
+        let options = Options { device, ..options };
         let epoch_in = |entry: Entry| Some(entry.bytes).filter(|bytes| !bytes.is_empty());
         let (store, recovered) = Store::open(&self.folder(), options, epoch_in, move || _ = wake.send(()))?;
         Ok((Running { store, news }, recovered))
@@ -761,5 +762,31 @@ fn a_missing_blob_is_waited_for_until_it_comes_or_its_entry_is_replaced() {
         }
         running.await_mending();
         running.sync().unwrap();
+    }
+}
+
+#[test]
+fn a_store_opens_on_a_failing_disk_and_calls_nothing_durable_until_that_has_synced_it() {
+    for is_lost in [false, true] {
+        let machine = Machine::new();
+        let (mut running, _) = machine.start();
+        running.store.append(entry(1, 100));
+        running.sync().unwrap();
+        drop(running);
+
+        machine.set_fault("failing");
+        let (mut running, recovered) = machine.start_as_it_is(None).unwrap();
+        assert_eq!(recovered.entries, [entry(1, 100)]);
+        assert!(running.sync().is_err() && running.store.durable().unwrap() == Ticket(0));
+        // As if that write had only been in the disk's cache.
+        let segment = OpenOptions::new().write(true).open(machine.folder().join("segment-0")).unwrap();
+        if is_lost {
+            segment.set_len(0).unwrap();
+        }
+        machine.set_fault("");
+        while matches!(running.store.durable(), Ok(Ticket(0))) {
+            running.news.recv().unwrap();
+        }
+        assert_eq!(running.store.durable().is_err(), is_lost);
     }
 }

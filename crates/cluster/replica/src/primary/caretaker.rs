@@ -13,7 +13,7 @@ use crate::local::Local;
 impl Primary {
     /// With no epoch of its own, it can go back to where it was before its promotion.
     pub fn could_be_caretaker(&self, local: &Local) -> bool {
-        self.running && !self.has_epochs && self.is_needed_by_a_replica(local)
+        self.running && !self.has_epochs() && self.is_needed_by_a_replica(local)
     }
 
     pub fn become_caretaker(&mut self, local: &mut Local, until: Moment) {

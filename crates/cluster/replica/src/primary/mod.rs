@@ -47,7 +47,8 @@ pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
     opening: u64,
     running: bool,
-    has_epochs: bool,
+    /// The index of its last epoch, or else of that entry.
+    last_epoch: u64,
     /// Whether any of those has had packets.
     has_clients: bool,
     /// Set once it leads on without a program.
@@ -75,7 +76,7 @@ impl Primary {
         let mut primary = Self {
             opening,
             running: false,
-            has_epochs: false,
+            last_epoch: opening,
             has_clients: false,
             caretaker_until: None,
             isolated: false,
@@ -98,6 +99,10 @@ impl Primary {
 
     pub fn is_running(&self) -> bool {
         self.running
+    }
+
+    fn has_epochs(&self) -> bool {
+        self.last_epoch > self.opening
     }
 
     /// Whether it has committed in its term, and its image has all that came before.
@@ -140,7 +145,7 @@ impl Primary {
 
     /// The only backup can't fall behind, since every commit waits for it.
     pub fn epoch_spacing(&self, local: &Local) -> Duration {
-        if !self.has_epochs {
+        if !self.has_epochs() {
             return (local.disk.last_sync_took / 8).min(LONGEST_GATHERING);
         }
         // As while a new server fills its heap. Nobody gains if that is over before it has all of its copies.
@@ -164,7 +169,7 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        (self.has_epochs, self.has_clients) = (true, self.has_clients || !epoch.output.is_empty());
+        self.has_clients |= !epoch.output.is_empty();
         self.uncut.note_cut();
         if self.succession.is_near() {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
@@ -178,6 +183,7 @@ impl Primary {
             _ => Kind::Epoch,
         };
         let index = local.propose(kind, epoch.payload);
+        self.last_epoch = index;
         if kind == Kind::ReportedEpoch {
             self.witnesses.require_for(local, index);
         }
@@ -346,8 +352,13 @@ impl Primary {
         let do_most_save = local.membership().is_quorum(|voter| self.saves(local, voter));
         let is_present = if do_most_save { Self::saves } else { Self::is_current };
         let absent = local.membership().members().filter(|voter| !is_present(self, local, voter));
+        let is_behind = |voter: &&Member| {
+            self.stored_by(local, voter.id) < self.last_epoch
+                || !self.of(local, voter.id, true, |it| it.reachable)
+        };
+        let behind = absent.clone().filter(is_behind).map(|voter| voter.node).collect();
         let absent = absent.map(|voter| voter.node).collect();
-        let called = self.roll_call.advance(now, local, absent);
+        let called = self.roll_call.advance(now, local, [absent, behind]);
         for (called, through_backups) in called.iter().zip([false, true]).filter(|it| !it.0.is_empty()) {
             output::ask_to_record(local, called, reachable(&self.feeds).filter(|_| through_backups));
         }

@@ -32,7 +32,10 @@ pub(super) struct RollCall {
     heard: Vec<GatewayId>,
     /// The voters that are not current or can't save. The primary may be one.
     absent: Vec<NodeId>,
-    /// How many calls there have been since those changed.
+    /// Those of them that are silent, or lack an epoch. The others lack only memberships, such as the one that has just
+    /// struck them off the record, so a slow disk would go on and off it without end.
+    behind: Vec<NodeId>,
+    /// How many calls there have been since the absent ones changed.
     calls: u32,
     missed: BTreeMap<GatewayId, u32>,
     next_call: Option<Moment>,
@@ -85,7 +88,15 @@ impl RollCall {
     }
 
     /// Returns whom to call now: directly, and through the backups too.
-    pub fn advance(&mut self, now: Moment, local: &mut Local, absent: Vec<NodeId>) -> [Vec<GatewayId>; 2] {
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        [absent, behind]: [Vec<NodeId>; 2],
+    ) -> [Vec<GatewayId>; 2] {
+        if behind != self.behind {
+            (self.behind, self.is_settled) = (behind, false);
+        }
         if absent != self.absent {
             (self.absent, self.calls, self.is_settled) = (absent, 0, false);
             self.next_call = self.next_call.min(Some(now + BETWEEN_CALLS));
@@ -117,7 +128,11 @@ impl RollCall {
     fn away(&self, local: &Local) -> Vec<NodeId> {
         let is_due = self.calls >= CALLS_UNTIL_AWAY && local.config.durability == Durability::Disk;
         let recorded = &local.membership().dropped.absent;
-        self.absent.iter().copied().filter(|it| is_due || recorded.contains(it)).collect()
+        self.absent
+            .iter()
+            .copied()
+            .filter(|it| is_due && self.behind.contains(it) || recorded.contains(it))
+            .collect()
     }
 
     /// The membership with the witnesses that it should have, if those are others.

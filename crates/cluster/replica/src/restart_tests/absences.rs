@@ -36,9 +36,10 @@ fn a_slow_disk_is_on_record_until_it_has_caught_up() {
         group.sync_times[slow] = 2 * SECOND;
         group.work(100);
         assert_eq!(on_record_as_away(&group), [node(slow)]);
-        group.sync_times[slow] = Duration::ZERO;
-        group.wait(10 * SECOND);
-        assert_eq!(on_record_as_away(&group), []);
+        group.wait(20 * SECOND);
+        let entries = group.disks[1].entries.len();
+        group.wait(20 * SECOND);
+        assert_eq!((on_record_as_away(&group), group.disks[1].entries.len()), (vec![], entries));
     }
 }
 

@@ -378,7 +378,8 @@ impl Rally {
             lead.stored[node] = follower.saved.unwrap_or(log.len());
         }
         let own = saved.unwrap_or(log.len());
-        let has = |length: usize, node: usize| length <= if node == primary { own } else { lead.stored[node] };
+        let has =
+            |length: usize, node: usize| length <= if node == primary { own } else { lead.stored[node] };
         let of_this_term = (1..=log.len()).rev().filter(|length| log[length - 1].term == term);
         let reached = of_this_term.clone().find(|length| membership.is_quorum(|node, _| has(*length, node)));
         let by_all =

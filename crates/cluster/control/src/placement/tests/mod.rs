@@ -1,6 +1,7 @@
 //! Placement and its upkeep, on made-up fleets.
 
 mod expiry;
+mod failing_disks;
 mod five;
 mod kept;
 mod large;
@@ -38,6 +39,8 @@ struct World {
     unfit: Option<NodeId>,
     /// The nodes that their peers miss. Their last reports stay until they are taken for down.
     silent: BTreeSet<NodeId>,
+    /// The nodes whose replicas can't save.
+    failing: BTreeSet<NodeId>,
 }
 
 impl World {
@@ -81,6 +84,7 @@ impl World {
             replicas: Replicas::Three,
             unfit: None,
             silent: BTreeSet::new(),
+            failing: BTreeSet::new(),
         }
     }
 
@@ -160,6 +164,7 @@ impl World {
                 let mut report = report(*node, 1, primary.unwrap(), &members, &current);
                 report.replica.handed_over = primary == hand_to;
                 report.replica.generation = service.placement.generation;
+                report.replica.disk_error = self.failing.contains(node).then(|| "it fails".into());
                 report.memory = self.memory.get(&service.id).copied().unwrap_or(0);
                 report.millicores = self.millicores.get(&service.id).copied();
                 report.absent = service.holders().filter(|it| self.silent.contains(it)).collect();
