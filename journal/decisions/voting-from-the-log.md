@@ -18,6 +18,7 @@ The proofs of elections and rallies compare positions only. The winner has all t
 
 What is new is that an acknowledgement no longer follows a reading of the checkpoint beneath it. If that turns out damaged, the history is that of a sound disk which is lost just after it has acknowledged, and the commit's other disk has the entry.
 That was always possible: a running replica never reads its checkpoint back. With two damaged checkpoints, a service now answers from one good copy until those loads fail, and then holds, where it used to hold from the start.
+[A scrub](../bugs/unread-checkpoints.md) has since been added.
 
 ## Options
 

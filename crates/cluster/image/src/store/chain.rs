@@ -100,6 +100,16 @@ impl Chain {
         size.filter(|size| self.bytes + size <= unsaved.whole_size + unsaved.whole_size / 100 * excess)
     }
 
+    /// Reads all of it, and checks each chunk.
+    pub fn check(&self, disk: &Disk) -> Result<(), StoreError> {
+        (0..=self.last.number).map(|number| Link { number, ..self.last }).try_for_each(|link| {
+            let (_, mut rest) = open_link(disk, link)?;
+            let mut is_last = || Ok(snapshot::span_of(&snapshot::read_sized(&mut rest)?)?.is_last);
+            while !is_last().map_err(|error| unreadable(disk, &link.name(), error))? {}
+            Ok(())
+        })
+    }
+
     pub fn increments(self) -> impl Iterator<Item = String> {
         (1..=self.last.number).map(move |number| Link { number, ..self.last }.name())
     }

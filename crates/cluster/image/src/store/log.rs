@@ -21,8 +21,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::batch::{Record, Salt};
+use super::chain::Chain;
 use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
-use super::{mending, scan};
+use super::scrub::Pass;
+use super::{StoreError, mending, scan};
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
@@ -187,8 +189,13 @@ impl Log {
             writing.iter_mut().try_for_each(DiskFile::sync).map(|()| writing)
         })?;
         // A sync that has failed may have cost the disk what only its cache had.
+        let is_there =
+            |file| match scan::check(disk, self.salt, &[file], self.next_batch - 1..self.next_batch) {
+                Err(StoreError::Corrupt(_)) => Ok(false),
+                read => read.map(|()| true).map_err(io::Error::other),
+            };
         if let Some(file) = last.filter(|_| tries > 1)
-            && !disk.retries.until_done(|| scan::has_batch(disk, self.salt, file, self.next_batch - 1))?
+            && !disk.retries.until_done(|| is_there(file))?
         {
             return Err(io::Error::other("it has lost the log's last write, which was never synced"));
         }
@@ -200,6 +207,12 @@ impl Log {
 
     pub fn next_batch(&self) -> u64 {
         self.next_batch
+    }
+
+    pub fn to_scrub(&self, chain: Option<Chain>) -> Pass {
+        let first = self.live.front().map_or(self.next_batch, |segment| segment.first_batch);
+        let segments = self.live.iter().map(|segment| segment.file).collect();
+        Pass { chain, salt: self.salt, segments, batches: first..self.next_batch }
     }
 
     /// Whether damage to the last batch would pass for a torn write. Any small batch after it ends that.
@@ -299,15 +312,15 @@ impl Log {
     }
 
     /// Lets the batches before `first_batch` be overwritten, and keeps about the room that the next round is `expected`
-    /// to take. The `obsolete` files go with the other segments.
+    /// to take, if any. The `obsolete` files go with the other segments.
     pub fn free_before(
         &mut self,
         first_batch: u64,
-        expected: u64,
+        expected: Option<u64>,
         obsolete: impl Iterator<Item = String>,
     ) -> io::Result<()> {
         let round = std::mem::replace(&mut self.round, Round::new(self.next_batch));
-        let is_quiet = round.was_quiet(Instant::now(), self.next_batch);
+        let expected = expected.filter(|_| !round.was_quiet(Instant::now(), self.next_batch));
         let mut spare = std::mem::take(&mut *self.disk.spares.segments());
         let mut unused: Vec<_> = spare.drain(..spare.len().saturating_sub(SLACK)).collect();
         while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
@@ -317,11 +330,11 @@ impl Log {
         if let Some(oldest) = self.live.front_mut() {
             oldest.first_batch = oldest.first_batch.max(first_batch);
         }
-        if is_quiet && first_batch == self.next_batch {
+        if expected.is_none() && first_batch == self.next_batch {
             self.writing = None;
             spare.extend(self.live.drain(..));
         }
-        let (mut room, most) = (0, if is_quiet { 0 } else { expected + SLACK as u64 * LARGEST_SEGMENT });
+        let (mut room, most) = (0, expected.map_or(0, |it| it + SLACK as u64 * LARGEST_SEGMENT));
         let fits = |segment: &&Segment| {
             room += segment.size;
             room <= most

@@ -5,7 +5,7 @@
 //! has grown, another writes a `checkpoint`, and the log before that is reused. Most checkpoints only add what
 //! has changed to a `chain` of files. All writes go through `disk`.
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
-//! A whole copy is saved while it is `arriving`.
+//! A whole copy is saved while it is `arriving`. Now and then a `scrub` reads the checkpoint and the log back.
 //!
 //! The folder levels off at a whole image, a chain and a log of about half that size each, and the files. It has a
 //! second whole image while that is written.
@@ -30,6 +30,7 @@ mod retry;
 mod room;
 mod salvage;
 mod scan;
+mod scrub;
 mod unread;
 mod writer;
 
@@ -252,6 +253,8 @@ struct Progress {
     is_unhurried: AtomicBool,
     awaits_blob: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
+    /// What the scrub has found, until a checkpoint has replaced it.
+    damage: Mutex<Option<StoreError>>,
 }
 
 impl Progress {
@@ -261,6 +264,14 @@ impl Progress {
 
     fn forgone(&self) -> MutexGuard<'_, HashSet<ContentHash>> {
         self.forgone.lock().expect("nothing panics with this lock")
+    }
+
+    fn damage(&self) -> Option<StoreError> {
+        self.damage.lock().expect("nothing panics with this lock").clone()
+    }
+
+    fn set_damage(&self, damage: Option<StoreError>) {
+        *self.damage.lock().expect("nothing panics with this lock") = damage;
     }
 
     /// `whole_size` is what the image would take in one file.
@@ -315,7 +326,7 @@ impl Progress {
         let is_just_saved = || self.checkpoint_size.load(Ordering::Relaxed) > 0 && gap() < BRIEF_GAP;
         let long = if excess > LONG_LOG && is_just_saved() { FAST_LOG } else { LONG_LOG };
         let is_of_use = are_files_wasteful || excess > self.usual();
-        if excess > self.overdue(long) {
+        if excess > self.overdue(long) || self.damage().is_some() {
             Need::Overdue
         } else if is_of_use && (self.log_exceeds(long) || gap() > CHECKPOINT_GAP) {
             Need::Due
@@ -348,6 +359,7 @@ pub struct Store {
     /// What `durable` last said.
     reported: Cell<Ticket>,
     last_checkpoint: Instant,
+    next_scrub: Instant,
     /// How much had been written to the page file by then.
     files_checkpointed: u64,
     image_size: u64,
@@ -458,6 +470,7 @@ impl Store {
             ticket: Ticket::default(),
             reported: Cell::default(),
             last_checkpoint: Instant::now(),
+            next_scrub: Instant::now() + scrub::time_until_next(),
             files_checkpointed: 0,
             image_size: recovered.image.touched_bytes(),
         };
@@ -553,8 +566,10 @@ impl Store {
     }
 
     /// Why the disk takes no writes or gives no reads just now. They are tried again, and syncs finish when it does.
+    /// Or else the damage that the next checkpoint will repair.
     pub fn trouble(&self) -> Option<StoreError> {
-        self.disk.retries.error().or_else(|| self.disk.pages.trouble().map(StoreError::Disk))
+        let of_pages = || self.disk.pages.trouble().map(StoreError::Disk);
+        self.disk.retries.error().or_else(of_pages).or_else(|| self.progress.damage())
     }
 
     /// How much longer the log may get, and still leave the disk room for the next whole checkpoint.
@@ -605,6 +620,10 @@ impl Store {
         self.lull_in_growth.note(now, self.progress.growth.load(Ordering::Relaxed));
         if self.lull_in_writes.note(now, self.sent) {
             self.send(Job::Lull);
+        }
+        if now >= self.next_scrub {
+            self.next_scrub = now + scrub::time_until_next();
+            self.send(Job::Scrub);
         }
     }
 

@@ -44,8 +44,9 @@ impl Allowance {
         Self(settling.map(|it| (it, SHORT_LOG.max(checkpoint_size / PART_OF_CHECKPOINT).into())))
     }
 
-    pub fn unlimited() -> Self {
-        Self(None)
+    /// For one who wants only to know which batches there are.
+    pub fn none() -> Self {
+        Self(Some((Settling { outline: |_| Bytes::new(), settle: |_, _, _| None }, 0.into())))
     }
 
     /// The result shares no memory with `record`. `place` is the segment that it lies in, unless it has been mended.

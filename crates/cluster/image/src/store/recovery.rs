@@ -14,7 +14,7 @@ use super::loader::open_pages;
 use super::log::{End, Log, SEGMENT_PREFIX, Segment};
 use super::payloads::Allowance;
 use super::replay::{Committed, Replay};
-use super::scan::{Batch, Scan};
+use super::scan::{Batch, Scan, lost_batch};
 use super::{EpochIn, Progress, Recovered, StoreError, Wake};
 use crate::envelope::{self, Envelope};
 use crate::{Error, Image};
@@ -154,8 +154,8 @@ pub fn read(
         // These may have been replaced before the checkpoint was taken.
         replay.entries.clear();
     }
-    let missing = (next_batch < scan.begun.unwrap_or(0).max(header.next_batch))
-        .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
+    let missing =
+        (next_batch < scan.begun.unwrap_or(0).max(header.next_batch)).then(|| lost_batch(disk, next_batch));
     let is_broken = scan.begun == Some(next_batch);
     let end = End { next_batch, is_exposed, wants_follower, is_broken };
     let damage = scan.unreadable.or(missing);

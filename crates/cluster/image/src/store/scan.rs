@@ -1,7 +1,7 @@
 //! Finding the batches of a log in its segments.
 
 use std::collections::{BTreeMap, HashSet};
-use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -15,11 +15,16 @@ use super::reader::Reader;
 use super::recovery::corrupt;
 use crate::{checksum, is_unreadable};
 
-/// Whether that batch is in that segment.
-pub fn has_batch(disk: &Disk, salt: Salt, file: u64, number: u64) -> io::Result<bool> {
-    let allowance = Allowance::unlimited();
-    let scan = Scan::new(disk, salt, number, &allowance).through(&[file]).map_err(io::Error::other)?;
-    scan.unreadable.map_or(Ok(scan.batches.contains_key(&number)), |error| Err(io::Error::other(error)))
+/// Whether all of these segments can be read, and have these batches.
+pub fn check(disk: &Disk, salt: Salt, files: &[u64], mut batches: Range<u64>) -> Result<(), StoreError> {
+    let allowance = Allowance::none();
+    let scan = Scan::new(disk, salt, batches.start, &allowance).through(files)?;
+    let missing = batches.find(|number| !scan.batches.contains_key(number));
+    scan.unreadable.or(missing.map(|number| lost_batch(disk, number))).map_or(Ok(()), Err)
+}
+
+pub fn lost_batch(disk: &Disk, number: u64) -> StoreError {
+    corrupt(disk, "", &format!("batch {number} of the log was synced, but is not there"))
 }
 
 pub struct Batch {

@@ -17,7 +17,8 @@ use super::chain::{Chain, Header};
 use super::checkpoint::{self, Basis, Pace};
 use super::disk::Disk;
 use super::log::Log;
-use super::{LONG_LOG, Mark, Progress, Ticket, Urgency};
+use super::scrub::{self, Findings};
+use super::{LONG_LOG, Mark, Progress, StoreError, Ticket, Urgency};
 use crate::BlobStore;
 use crate::image::Unsaved;
 
@@ -63,6 +64,9 @@ pub enum Job {
     Loaded(Chain),
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
+    Scrub,
+    /// From the thread that made that pass.
+    ScrubEnded(Box<Findings>),
     Stop,
 }
 
@@ -104,6 +108,7 @@ pub struct Writer {
     quick_flushes: u32,
     last_flush: Duration,
     checkpoints: u64,
+    is_scrubbing: bool,
     /// These two write the same file, so there is at most one.
     background: Option<Background>,
     copy: Option<Saver>,
@@ -135,6 +140,7 @@ impl Writer {
             quick_flushes: 0,
             last_flush: Duration::ZERO,
             checkpoints: 0,
+            is_scrubbing: false,
             background: None,
             copy: None,
         }
@@ -237,7 +243,7 @@ impl Writer {
             self.flush(wake)?;
         }
         for job in jobs {
-            if !matches!(job, Job::CheckpointEnded(_)) {
+            if !matches!(job, Job::CheckpointEnded(_) | Job::ScrubEnded(_)) {
                 self.progress.queued.fetch_sub(1, Ordering::Relaxed);
             }
             let awaits_vote = self.progress.awaits_vote.load(Ordering::Relaxed);
@@ -274,6 +280,8 @@ impl Writer {
                         self.end_checkpoint(background)?;
                     }
                 }
+                Job::Scrub => self.start_scrub(),
+                Job::ScrubEnded(findings) => self.end_scrub(*findings, wake),
                 Job::Stop => return Ok(ControlFlow::Break(())),
             }
         }
@@ -334,6 +342,28 @@ impl Writer {
         ))
     }
 
+    /// If there is no thread to be had, the next pass is tried all the same.
+    fn start_scrub(&mut self) {
+        let Ok(disk) = self.disk.reading_with(scrub::slowly(&self.disk.options)) else { return };
+        let (pass, jobs) = (self.log.to_scrub(self.chain), self.jobs.clone());
+        let thread = std::thread::Builder::new().name("store-scrub".into());
+        let scrub = move || _ = jobs.send(Job::ScrubEnded(pass.run(&disk).into()));
+        self.is_scrubbing = self.is_scrubbing || thread.spawn(scrub).is_ok();
+    }
+
+    /// A checkpoint that is under way may have replaced what was read. If not, the next pass finds the damage again.
+    fn end_scrub(&mut self, findings: Findings, wake: &dyn Fn()) {
+        self.is_scrubbing = false;
+        let damage = findings.that_bear_on(&self.log.to_scrub(self.chain));
+        if let Some(damage) = damage.filter(|_| self.background.is_none()) {
+            self.progress.set_damage(Some(match damage {
+                StoreError::Unread(cause) => StoreError::Corrupt(cause),
+                damage => damage,
+            }));
+            wake();
+        }
+    }
+
     fn make_durable(&mut self, mut blobs: Vec<ContentHash>) -> io::Result<()> {
         let Some(store) = self.blobs.as_ref().filter(|_| !blobs.is_empty()) else { return Ok(()) };
         self.disk.persist(|| {
@@ -364,7 +394,8 @@ impl Writer {
         let (disk, whole_size) = (Arc::clone(&self.disk), unsaved.whole_size);
         let progress = Arc::clone(&self.progress);
         progress.planned_size.store(0, Ordering::Relaxed);
-        let (basis, before) = (copy.map(Basis::Copy).or(self.chain.map(Basis::Chain)), self.chain);
+        let before = self.chain.filter(|_| self.progress.damage().is_none());
+        let basis = copy.map(Basis::Copy).or(before.map(Basis::Chain));
         self.progress.log_size.store(0, Ordering::Relaxed);
         move || {
             let Some(chain) =
@@ -491,7 +522,10 @@ impl Writer {
         self.progress.checkpointed.store(index, Ordering::Release);
         let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
         let obsolete = replaced.into_iter().flat_map(Chain::increments).chain(old_spare);
-        self.log.free_before(first_batch, self.progress.expected(), obsolete)?;
+        // After damage no segment is kept, since a bad block may be in any.
+        let expected = self.progress.damage().is_none().then(|| self.progress.expected());
+        self.progress.set_damage(None);
+        self.log.free_before(first_batch, expected, obsolete)?;
         self.measure_room();
         Ok(())
     }

@@ -9,6 +9,7 @@ mod last_batch;
 mod mending;
 mod model;
 mod moved_pages;
+mod read_back;
 mod read_errors;
 mod replication;
 mod room;

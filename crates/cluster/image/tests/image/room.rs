@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::model::{Model, Primary};
 use crate::store::{Machine, Running, entry, mark};
 
-fn await_that(mut condition: impl FnMut() -> bool) {
+pub fn await_that(mut condition: impl FnMut() -> bool) {
     let give_up = Instant::now() + Duration::from_secs(90);
     while !condition() {
         assert!(Instant::now() < give_up);
@@ -125,11 +125,11 @@ fn a_log_waits_for_a_checkpoint_that_it_has_outrun_but_a_vote_does_not() {
     await_that(|| store.durable().unwrap() == last);
 }
 
-const HEAP: ObjectId = ObjectId(1);
+pub const HEAP: ObjectId = ObjectId(1);
 const MEGABYTE: u64 = 1 << 20;
 
 /// Writes so many megabytes of the heap anew, each in an epoch.
-fn rewrite(image: &mut Image, running: &mut Running, megabytes: u64) {
+pub fn rewrite(image: &mut Image, running: &mut Running, megabytes: u64) {
     let mut noise = vec![0; MEGABYTE as usize];
     for megabyte in 0..megabytes {
         rand::fill(&mut noise[..]);
