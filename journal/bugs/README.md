@@ -257,6 +257,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`recover` passed over the newest copy for want of a base file](salvage-without-a-base-file.md)
 - [Damaged data that could not be deleted was in the way for good](undeletable-damage.md)
 - [One bad disk held a service whose program had just opened a system file](unfetched-base-file.md)
+- [Nothing read a checkpoint until a restart needed it](unread-checkpoints.md)
 - [`recover --accept-loss` passed over a copy that it could not read, and deleted it](unread-copy-taken-for-none.md)
 - [One unreadable sector held clients for over 3 s after a power cut](unreadable-sector-stall.md)
 - [One unreadable sector held a service after a power cut](unreadable-sector.md)

@@ -218,6 +218,7 @@ impl Primary {
             }
             let Position { term, index } = record.committed;
             self.roll_call.note_heard(local, gateway, false);
+            self.roll_call.note_welcome(local, gateway, message.source.welcomes_calls);
             if term == local.term()
                 && self.witnesses.lacks_record(local, index)
                 && fit_to_record(local, |id| self.stored_by(local, id) >= index).contains(&gateway)

@@ -19,6 +19,7 @@ pub(super) const SPARES: usize = 8;
 const BETWEEN_CALLS: Duration = Duration::from_millis(200);
 /// While no gateway is in doubt, the pause grows with each call, up to this for each on the roll and that in all. When a
 /// large fleet loses a rack, thousands of primaries call at once, and for as long as their repairs take.
+/// It doesn't grow while all that answer say that they welcome the next call.
 const PAUSE_FOR_EACH: Duration = Duration::from_millis(300);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A gateway is dropped once it has missed so many calls in a row.
@@ -38,6 +39,8 @@ pub(super) struct RollCall {
     /// How many calls there have been since the absent ones changed.
     calls: u32,
     missed: BTreeMap<GatewayId, u32>,
+    /// Those whose last answer said so.
+    welcoming: BTreeSet<GatewayId>,
     next_call: Option<Moment>,
     /// Whether the membership is known to have the right ones.
     is_settled: bool,
@@ -74,6 +77,13 @@ impl RollCall {
             self.missed.remove(&gateway);
             self.is_settled = false;
         }
+    }
+
+    pub fn note_welcome(&mut self, local: &Local, gateway: GatewayId, welcomes: bool) {
+        match welcomes && roll(local).any(|it| *it == gateway) {
+            true => self.welcoming.insert(gateway),
+            false => self.welcoming.remove(&gateway),
+        };
     }
 
     /// Begins a count for [`Self::turnout`], which drops nobody. Returns whom to call.
@@ -115,7 +125,11 @@ impl RollCall {
         quiet.iter().for_each(|it| *self.missed.entry(*it).or_default() += 1);
         let has_doubts = quiet.iter().any(|it| self.missed[it] <= MOST_MISSED + 1);
         let longest = (PAUSE_FOR_EACH * BTreeSet::from_iter(roll(local)).len() as u32).min(LONGEST_PAUSE);
-        let pause = if has_doubts { BETWEEN_CALLS } else { (BETWEEN_CALLS * self.calls).min(longest) };
+        let mut answering = roll(local).filter(|it| self.missed.get(it).is_none_or(|it| *it <= 1)).peekable();
+        let is_welcome = answering.peek().is_some() && answering.all(|it| self.welcoming.contains(it));
+        drop(answering);
+        let pause =
+            if has_doubts || is_welcome { BETWEEN_CALLS } else { (BETWEEN_CALLS * self.calls).min(longest) };
         local.wake_at(*self.next_call.insert(now + pause));
         quiet.into_iter().partition(|it| self.missed[it] == 1).into()
     }

@@ -107,3 +107,17 @@ fn a_group_that_hears_none_of_its_witnesses_drops_none() {
     group.reboot_beside_the_dead(1);
     assert_eq!(group.replicas[0].as_ref().unwrap().status().awaited_witnesses, spares);
 }
+
+#[test]
+fn gateways_that_welcome_calls_are_missed_as_soon_in_a_long_repair_as_at_its_start() {
+    for tenths in 0..30 {
+        let mut group = Group { welcomes_calls: true, ..in_a_fleet(3) };
+        let spares = group.witnesses();
+        group.cut_power(2);
+        group.work(10);
+        group.wait(20 * SECOND + tenths * SECOND / 10);
+        group.dead_gateways = vec![spares[0]];
+        group.wait(SECOND * 17 / 10);
+        assert_eq!(group.witnesses(), spares[1..]);
+    }
+}

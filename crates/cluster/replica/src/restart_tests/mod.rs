@@ -41,6 +41,7 @@ struct Group {
     /// More that are listed, and answer in the same way unless they are dead.
     fleet: Vec<GatewayId>,
     dead_gateways: Vec<GatewayId>,
+    welcomes_calls: bool,
     spoken_to: BTreeSet<GatewayId>,
     messages_to_gateways: usize,
     /// What it answers questions with instead.
@@ -217,7 +218,12 @@ impl Group {
                                 .gateway
                                 .or(living)
                                 .and_then(|gateway| vouch(gateway, &message, self.lie));
-                            inputs.extend(answer.map(|answer| (node(index), answer)));
+                            inputs.extend(answer.map(|mut answer| {
+                                if let Input::Gateway { message, .. } = &mut answer {
+                                    message.source.welcomes_calls = self.welcomes_calls;
+                                }
+                                (node(index), answer)
+                            }));
                         }
                         Action::Append(entry) => {
                             disk.entries.retain(|kept| kept.index < entry.index);
