@@ -231,7 +231,9 @@ impl Replica {
             // Even if it stood aside for this candidate: a primary that is only slow has sent more since then.
             self.election.next_try = Some(now);
         } else if !self.election.has_deferred && self.part.primary().is_none() {
-            if granted && (last > own_last || self.rank(from) < my_rank) {
+            // This answer may complete its majority. After one term in vain, the order is not worth another split vote.
+            let was_first = !has_asked && self.election.unfinished.is_some();
+            if granted && (last > own_last || was_first || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
                 // Its answer, or another voter's, may have to wait for a slow disk.
                 let deference = DEFERENCE.max(self.election.patience());

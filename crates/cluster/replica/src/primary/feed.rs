@@ -220,7 +220,9 @@ impl Feed {
             |span| self.owed_since.is_none_or(|since| now < since + span) || local.busy.contains(&self.node);
         self.reachable = is_alive && answers_within(OVERDUE);
         self.is_expected = is_alive && answers_within(3 * OVERDUE);
-        let current = self.reachable && self.keeping_up.is_so && self.image == ImageState::Whole;
+        // A copy may end within a second of the log's end, and yet before its base.
+        let can_be_fed = self.image == ImageState::Whole && self.sent() >= local.log().base().index;
+        let current = self.reachable && self.keeping_up.is_so && can_be_fed;
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
         let is_late = |(_, set)| now >= set + STRAINED_AFTER && self.heard > Some(set);
         let lacking = || local.log().bytes_between(self.stored.max(local.log().base().index), last);

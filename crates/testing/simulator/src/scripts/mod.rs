@@ -158,6 +158,8 @@ fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of()
         world.spread_placement();
         world.run_for(4 * SECOND).unwrap();
         world.strike([Fault::PowerCut(primary), Fault::RollBack(backup), Fault::KillGateway(1)]);
+        // A last request to record may still be on its way to the first gateway, which would then rightly object.
+        world.run_for(SECOND / 10).unwrap();
         // No node that is left lists it.
         world.edges[1].is_listed = false;
         world.spread_placement();
