@@ -280,6 +280,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Failures found by reading](failures-review.md)
 - [What an independent check of the second design found](failures-second-design.md)
 - [A forgotten gateway could vouch for an old disk](forgotten-gateway-vouches.md)
+- [Four old faults showed when a change shifted the simulator's seeds](found-by-shifted-seeds.md)
 - [One full disk held a service after a power cut](full-disk-in-a-rally.md)
 - [Four gaps in what gateways and copies make of an old disk](gaps-in-the-witness.md)
 - [A full machine fell silent, since its heartbeats waited for the heap's lock](heartbeats-wait-for-the-heap.md)
@@ -311,6 +312,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A link between replicas kept sending packets that its path had stopped taking](silent-link-keeps-large-packets.md)
 - [One slow member keeps a new service from starting](slow-member-delays-a-start.md)
 - [A primary that heard slowly was elected again, twice over](slow-primary-elected-again.md)
+- [A reboot held a service for a gateway that had died 3 s before](slow-roll-calls.md)
 - [After a rally had come to nothing, the next was two seconds late](slow-second-rally.md)
 - [`recover` refused the only copy that was left, as not whole](spoiled-last-copy.md)
 - [An order to recover that had failed struck later, and overwrote better copies](stale-order-to-recover.md)

@@ -11,6 +11,7 @@ Area: TCP and gateways
 - **Tests.** `gateway/tests/storm`, `gateways_that_are_silent_or_choked_*` in `delivery`, `a_long_repair_costs_*` in `replica`, and `the_probes_of_a_thousand_nodes_*`.
 - **Cost.** Output that no client prompts may wait 2 s after a gateway's return, where it waited 0.8. A gateway that hears from none of over 64 waiting services asks each less often.
   A witness that dies during a long repair is dropped within 3 s, or 6 with many gateways, and not 1.4. One that restarts can vouch again after 0.8 s, or 2.2, and not 0.4. A reboot of a second voter in that time holds the service.
+  That cost now [falls only on large repairs](slow-roll-calls.md).
 
 ## The model
 
