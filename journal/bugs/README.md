@@ -151,6 +151,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After `reclaim`, a repeated rollout went past its failed canary](reclaim-forgets-a-canary.md)
 - [`reclaim` left a service's limits out of its record](reclaim-forgets-limits.md)
 - [`reclaim` forgot a removal that was under way](reclaim-forgets-removal.md)
+- [After a recovery, an `apply` that promised no restart ended the program](recovery-owes-an-update.md)
 - [A command that waited through a recovery said that its service had been removed](recovery-taken-for-a-removal.md)
 - [`etcd --rejoin` did nothing once the unit had tried to start](rejoin-after-a-refused-start.md)
 - [A reload replaced tables, code and files that were being written](reload-guesses-files.md)

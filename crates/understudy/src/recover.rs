@@ -111,6 +111,12 @@ pub fn main(
                 false => {
                     say!("\n{name} goes on from the copy on {}, and is {state}", now.placement.members[0]);
                     say_what_is_kept(service, &copies, now.placement.members[0]);
+                    if now.history.given_up != service.history.given_up {
+                        say!(
+                            "That copy had missed an update, a new secret or a restart, which is given up: see \
+                             `understudy spec {name}`, and give it again."
+                        );
+                    }
                 }
             }
         } else {

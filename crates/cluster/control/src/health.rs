@@ -296,6 +296,11 @@ impl<'a> Health<'a> {
         self.furthest_on()?.refused_files.as_deref()
     }
 
+    /// See [`model::Report::owes_restart`].
+    pub fn owes_restart(&self) -> bool {
+        self.reports.iter().any(|(_, report)| report.replica.owes_restart)
+    }
+
     pub fn failed_stop(&self) -> Option<&model::FailedStop> {
         self.furthest_on()?.failed_stop.as_ref()
     }

@@ -39,6 +39,11 @@ impl Versions {
         self.protocol >= 7
     }
 
+    /// Whether its nodes say what a recovery's copy runs.
+    pub fn tells_spec_in_force(&self) -> bool {
+        self.protocol >= 8
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

@@ -214,6 +214,7 @@ pub enum Question {
     TrustDisks(Trust),
     /// Comes with the pipe to write it to. Only a backup answers.
     Point(crate::points::Request),
+    InForce,
 }
 
 /// How much of a replica's history to read.
@@ -236,6 +237,8 @@ pub enum Answer {
     Details(model::Details),
     Surviving(Option<Surviving>),
     Behind,
+    /// Any [`model::InForce`]. It has a spec in it, and so is JSON.
+    InForce(String),
 }
 
 #[derive(Debug)]

@@ -129,6 +129,7 @@ impl Bounded for Report {
             killed_by: _,
             failed_stop,
             refused_files,
+            owes_restart: _,
             lacks_memory: _,
             warming_up: _,
             is_excused: _,

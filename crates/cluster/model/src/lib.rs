@@ -33,8 +33,8 @@ pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, Service
 pub use overrides::{FileRule, FileRules, NamedPaths, Overrides};
 pub use replicas::Replicas;
 pub use report::{
-    Counters, CpuTime, Details, Exit, FailedStop, FirstFiles, Flight, Lack, Logs, MemberReport, ProgramState,
-    ReplicaRole, Report, Stopped, Surviving, Unmet, Usage, kept_folder,
+    Counters, CpuTime, Details, Exit, FailedStop, FirstFiles, Flight, InForce, Lack, Logs, MemberReport,
+    ProgramState, ReplicaRole, Report, Stopped, Surviving, Unmet, Usage, kept_folder,
 };
 pub use signature::Signature;
 pub use spec::{

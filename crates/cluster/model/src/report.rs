@@ -32,6 +32,9 @@ pub struct Report {
     /// Why the program runs on with its old files, though `revision` was to bring others.
     #[serde(default)]
     pub refused_files: Option<String>,
+    /// Whether a restart has been asked for, and only waits for files.
+    #[serde(default)]
+    pub owes_restart: bool,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.
@@ -270,6 +273,15 @@ impl Details {
         let started = self.started.and_then(|it| UNIX_EPOCH.checked_add(Duration::from_secs(it)));
         started.and_then(|it| it.elapsed().ok()).unwrap_or_default()
     }
+}
+
+/// How far a copy has come with its operator's changes. A stop that it has begun counts as made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InForce {
+    pub revision: u64,
+    pub run: u64,
+    pub has_ended: bool,
+    pub spec: crate::ServiceSpec,
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use model::bounds::MOST_LETTERS;
-use model::{FailedStop, Logs, ProgramState};
+use model::{FailedStop, InForce, Logs, ProgramState};
 use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
@@ -117,6 +117,19 @@ pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
 /// It has a spec in it, and so is JSON too.
 pub(crate) fn stop(records: &dyn RecordSource) -> Option<SavedStop> {
     serde_json::from_slice(records.records(STOP.kind).next()?.1).ok()
+}
+
+/// None until a primary has launched the program, or adopted an imported one.
+pub fn in_force(records: &dyn RecordSource, service: ServiceId) -> Option<InForce> {
+    let service = identity(records, service);
+    let Record { revision, run, .. } = Some(record(records)).filter(|it| it.service == Some(service))?;
+    let has_ended = matches!(program_state(records), ProgramState::Exited(_));
+    Some(match stop(records).filter(|it| it.is_owed(service, revision)) {
+        Some(SavedStop { intent, spec, .. }) => {
+            InForce { revision: intent.revision, run: intent.run, has_ended, spec }
+        }
+        None => InForce { revision, run, has_ended, spec: spec(records)? },
+    })
 }
 
 /// Whether an operator has had the program told to end, and what is to follow has yet to be done.

@@ -106,9 +106,10 @@ pub struct Step<'a> {
 }
 
 impl Step<'_> {
-    /// Whether it ends a program that runs.
+    /// Whether it ends a program that runs, be it only by bringing the files that an earlier update waits for.
     pub fn restarts(&self, fleet: &Fleet) -> bool {
-        self.starts_program() && fleet.may_be_running(self.service)
+        let is_owed = !self.service.is_idle() && fleet.health(self.service).owes_restart();
+        (self.starts_program() || is_owed) && fleet.may_be_running(self.service)
     }
 
     pub fn is_done(&self, fleet: &Fleet) -> bool {

@@ -128,6 +128,46 @@ fn two_old_disks_hold_the_service_once_a_gateway_has_known_better_until_the_loss
 }
 
 #[test]
+fn an_update_that_trusted_disks_have_forgotten_restarts_nothing_unasked() {
+    let cluster = three_nodes();
+    for version in ["1", "2"] {
+        fs::write(cluster.scratch(version), version).unwrap();
+    }
+    cluster.ok("run app --copy 1:/version -- sleep 600");
+    let status = cluster.await_state("app", State::Protected);
+    let [primary, backup, dead] =
+        [status.primary.unwrap(), status.backups[0], status.backups[1]].map(machine);
+    strike(&cluster, Action::Kill, [dead]);
+    cluster.ok("exec app -- true");
+    [primary, backup].into_iter().for_each(|node| cluster.lab.save_disk(node).unwrap());
+    cluster.ok("update app --allow-restart --copy 2:/version");
+    strike(&cluster, Action::Kill, [primary, backup]);
+    have_gateways_forget(&cluster);
+    [primary, backup].into_iter().for_each(|node| cluster.lab.roll_back_disk(node).unwrap());
+    cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
+    strike(&cluster, Action::Restart, [primary, backup]);
+    await_value(
+        || {
+            cluster.command("recover app --trust-disks").status().unwrap().success()
+                || cluster.status("app").state == State::Degraded
+        },
+        |it| *it,
+    );
+    await_value(
+        || cluster.fleet(),
+        |fleet| fleet.services.values().all(|it| fleet.health(it).owes_restart()),
+    );
+
+    fs::write(cluster.scratch("fleet"), "app --copy 2:/version -- sleep 600").unwrap();
+    cluster.refused("apply -f fleet", "--allow-restart");
+    assert_eq!(cluster.ok("exec app -- cat /version"), "1");
+    cluster.refused("update app --memory 5G", "update app --undo");
+    cluster.ok("update app --allow-restart --undo");
+    cluster.ok("apply -f fleet --allow-restart");
+    assert_eq!(cluster.ok("exec app -- cat /version"), "2");
+}
+
+#[test]
 fn two_old_disks_hold_the_service_though_the_gateways_have_restarted_too() {
     let cluster = three_nodes();
     let saved = || {

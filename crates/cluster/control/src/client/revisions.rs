@@ -165,6 +165,11 @@ impl Cluster {
             if std::mem::replace(&mut id, service.id) != service.id {
                 stock.nodes.clear();
             }
+            ensure!(
+                !(matches!(change, Change::Update { .. } | Change::Restart)
+                    && service.history.given_up.as_ref().is_some_and(|it| it.contains(&intent.revision))),
+                "{name} was recovered from a copy that had missed this change, which is given up: give it again"
+            );
             let health = fleet.health(service);
             troubles.note(name, &health, finished, intent.grace);
             let stretch = if health.is_serving() { Intent::MOST_STRETCH } else { 1 };

@@ -181,15 +181,17 @@ impl Changes {
 
     pub fn release_specs_given_up(&mut self, fleet: &Fleet, before: &Service, after: &Service) {
         let given_up = before.specs().filter(|old| after.specs().all(|kept| kept != *old));
-        given_up.for_each(|old| self.release_spec(fleet, before, old));
+        given_up.for_each(|old| self.release_spec_of(fleet, &[before.id, after.id], old));
     }
 
     /// Deletes a spec that `service` has given up, unless another has it.
     pub fn release_spec(&mut self, fleet: &Fleet, service: &Service, spec: &SpecDigest) {
-        let others = fleet
-            .services
-            .values()
-            .filter(|other| other.id != service.id && !self.removed.contains(&other.id));
+        self.release_spec_of(fleet, &[service.id], spec);
+    }
+
+    fn release_spec_of(&mut self, fleet: &Fleet, users: &[ServiceId], spec: &SpecDigest) {
+        let others =
+            fleet.services.values().filter(|it| !users.contains(&it.id) && !self.removed.contains(&it.id));
         if others.flat_map(Service::specs).all(|other| other != spec) {
             self.step(vec![delete(&keys::spec(spec))]);
         }

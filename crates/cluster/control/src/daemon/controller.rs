@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use super::changes::Changes;
 use super::founding::{self, Attempts};
 use super::lookout::Lookout;
 use super::mirror::Mirror;
+use super::missed::Inquiries;
 use super::recovery;
 use super::view::View;
 use crate::fleet::{Fleet, Service};
@@ -27,7 +29,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// In one pass. Each may look through all services for another with its spec.
 const MOST_REMOVALS: usize = 100;
 
-pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infallible> {
+pub async fn stand(view: &Arc<View>, name: &str, timeouts: Timeouts) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
     let is_elected = |mirror: &Mirror| mirror.controllers_lease == Some(session.lease());
     loop {
@@ -43,11 +45,13 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
         tracing::info!("elected controller");
         let mut timers = Timers::new(timeouts, Instant::now());
         let (mut attempts, mut lookout) = (Attempts::default(), Lookout::default());
+        let mut inquiries = Inquiries::new(view.clone());
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
                 Ok(match is_elected(mirror) {
                     true => {
-                        decide(mirror, (&mut timers, &mut attempts, &mut lookout), &view.credentials, changes)
+                        let memory = (&mut timers, &mut attempts, &mut lookout, &mut inquiries);
+                        decide(mirror, memory, &view.credentials, changes)
                     }
                     false => Vec::new(),
                 })
@@ -76,7 +80,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
 /// One pass. Returns the services whose placements change.
 fn decide(
     mirror @ Mirror { fleet, .. }: &Mirror,
-    (timers, attempts, lookout): (&mut Timers, &mut Attempts, &mut Lookout),
+    (timers, attempts, lookout, inquiries): (&mut Timers, &mut Attempts, &mut Lookout, &mut Inquiries),
     own: &Credentials,
     changes: &mut Changes,
 ) -> Vec<Service> {
@@ -93,7 +97,8 @@ fn decide(
     }
     attempts.observe(fleet);
     lookout.observe(fleet);
-    found_and_recover(mirror, attempts, lookout, changes);
+    inquiries.observe(fleet);
+    found_and_recover(mirror, attempts, lookout, inquiries, changes);
     mirror.spent_keys().iter().for_each(|key| changes.delete(key));
     for (node, maintenance) in review_maintenance(fleet, timers, Time::now()) {
         changes.set_maintenance(node, maintenance);
@@ -110,7 +115,13 @@ fn decide(
 }
 
 /// Takes the next step for each service that is not live, unless etcd may be behind on it.
-fn found_and_recover(mirror: &Mirror, attempts: &Attempts, lookout: &Lookout, changes: &mut Changes) {
+fn found_and_recover(
+    mirror: &Mirror,
+    attempts: &Attempts,
+    lookout: &Lookout,
+    inquiries: &mut Inquiries,
+    changes: &mut Changes,
+) {
     let (fleet, mut planner) = (&mirror.fleet, None);
     let unfinished = fleet.services.values().filter(|it| it.state() != RecordState::Live);
     for service in unfinished.filter(|it| !fleet.is_behind_on(it.id) && !mirror.awaits_answers_on(it.id)) {
@@ -118,7 +129,8 @@ fn found_and_recover(mirror: &Mirror, attempts: &Attempts, lookout: &Lookout, ch
         if recovery::is_orphan(fleet, service) {
             changes.remove_service(fleet, service);
         } else if service.state() == RecordState::Suspended {
-            recovery::advance(mirror, service, attempts, lookout.finding(service.id), planner, changes);
+            let majority = lookout.finding(service.id);
+            recovery::advance(mirror, service, attempts, majority, inquiries, planner, changes);
         } else if service.predecessor().is_none() {
             founding::advance(mirror, service, attempts, planner, changes);
         }

@@ -22,6 +22,7 @@ mod key_sharing;
 mod lookout;
 mod machines;
 mod mirror;
+mod missed;
 mod networks;
 mod observation;
 mod operators;

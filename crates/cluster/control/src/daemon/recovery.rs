@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::task::Poll;
 
 use axum::Json;
 use axum::extract::State;
@@ -18,6 +19,7 @@ use super::changes::Changes;
 use super::founding::{Attempts, is_fit, lacks_machines};
 use super::lookout::{self, Majority};
 use super::mirror::Mirror;
+use super::missed::Inquiries;
 use crate::fleet::parts::Parts;
 use crate::fleet::{CommandId, Fleet, Members, NodeState, Service};
 use crate::https::Failure;
@@ -105,6 +107,7 @@ pub fn advance(
     service: &Service,
     attempts: &Attempts,
     majority: Majority,
+    inquiries: &mut Inquiries,
     planner: &mut Planner,
     changes: &mut Changes,
 ) {
@@ -145,12 +148,16 @@ pub fn advance(
             let mut new = successor.expect("that record is its next").with_record(record);
             if service.history.restore.is_none() {
                 // An operator may have changed the old one meanwhile.
+                let Poll::Ready((heritage, spec)) = inquiries.heritage(fleet, service, &new) else { return };
+                if let Some(Err(error)) = spec.map(|it| changes.put_spec(&heritage.spec, &it)) {
+                    return tracing::warn!(service = %service.name, "recovery can't save its spec: {error:#}");
+                }
                 new = Service {
                     id: new.id,
                     placement: new.placement,
                     no_room: None,
                     stand_in: None,
-                    ..service.clone()
+                    ..heritage
                 };
             }
             changes.replace_service(fleet, service, &new);
@@ -235,11 +242,16 @@ fn place_successor(
     members.copy_from_slice(&holders[..pattern.placement.members.len()]);
     let mut placement = planner.place_anew(pattern, members, is_unfit);
     planner.expect(pattern, &placement);
+    let mut intent = pattern.intent;
+    // A node that has yet to hear of the commit must make no change which that may give up.
+    if let Some(source) = recovery.source {
+        intent.revision = intent.revision.min(fleet.health(old).of(source).map_or(0, |it| it.revision));
+    }
     let standing = &mut placement.standing;
     standing.replaces.insert(old.id, old.placement.generation);
     (standing.state, standing.recovery, standing.is_import) =
         (RecordState::Pending, Some(recovery.into()), old.history.restore.is_some());
-    Service { id: ServiceId(rand::random()), placement, ..pattern.clone() }
+    Service { id: ServiceId(rand::random()), placement, intent, ..pattern.clone() }
 }
 
 /// What a suspended service waits for, and what an operator can do about it.

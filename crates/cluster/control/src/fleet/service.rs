@@ -94,6 +94,9 @@ pub struct History {
     /// The time of the backup that it has gone on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_from: Option<Time>,
+    /// The latest revisions that a recovery has given up, since its copy had missed them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given_up: Option<std::ops::RangeInclusive<u64>>,
     /// If it has gone on from another site's copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub takeover: Option<crate::sites::Takeover>,

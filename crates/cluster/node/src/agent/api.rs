@@ -15,7 +15,7 @@ use control::overview::Sample;
 use control::titles;
 use futures::TryStreamExt;
 use hosting::channel::Extent;
-use model::{Details, Logs, ServiceSpec, Surviving, Trust, Usage};
+use model::{Details, InForce, Logs, ServiceSpec, Surviving, Trust, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -36,6 +36,8 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/samples", get(samples))
         .route("/v1/replicas/{id}/details", get(details))
         .with_state(agent.clone());
+    let for_control_daemons =
+        Router::new().route("/v1/replicas/{id}/in-force", get(in_force)).with_state(agent.clone());
     let for_archives = Router::new()
         .route("/v1/replicas/{id}/point", get(commit_for_point).post(point))
         .route("/v1/replicas/{id}/point/blob", post(blob_of_point))
@@ -67,7 +69,14 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .route("/v1/replicas/{id}/resume", post(resume))
         .with_state(agent);
-    Routes { for_operators, for_viewers, for_onlookers, for_archives, ..Routes::default() }
+    Routes {
+        for_operators,
+        for_viewers,
+        for_onlookers,
+        for_control_daemons,
+        for_archives,
+        ..Routes::default()
+    }
 }
 
 impl Agent {
@@ -292,6 +301,10 @@ async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer
 
 async fn copy_in_use(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {
     agent.answer(move |node| node.copy_in_use(id.parse()?)).await
+}
+
+async fn in_force(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<InForce>> {
+    agent.answer(move |node| node.in_force(id.parse()?)).await
 }
 
 async fn trust_disks(

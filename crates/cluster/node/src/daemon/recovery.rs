@@ -9,7 +9,7 @@ use hosting::channel::{Answer, Question};
 use hosting::damage::folders_aside;
 use hosting::folder;
 use hosting::frames::{FrameReader, FrameWriter};
-use model::{Assignment, Recovery, Report, Stopped, Trust};
+use model::{Assignment, InForce, Recovery, Report, Stopped, Trust};
 use wire::{NodeId, ServiceId};
 
 use super::Node;
@@ -80,6 +80,16 @@ impl Node {
         self.grant(assignment.service, &blobs.blobs()?)?;
         let _changing = self.0.changing.lock();
         self.start_from(snapshot, assignment)
+    }
+
+    /// What the copy of a successor runs, while that is not live yet.
+    pub fn in_force(&self, successor: ServiceId) -> Result<Option<InForce>> {
+        let hosted = self.0.hosted(successor)?;
+        ensure!(hosted.status().placement.standing.recovery.is_some(), "it is not being recovered");
+        match hosted.ask(Question::InForce, None)? {
+            Answer::InForce(json) => Ok(serde_json::from_str(&json)?),
+            _ => bail!("the replica answered another question"),
+        }
     }
 
     /// Whether a successor of the service is here, and not live yet. A restored etcd may still resume the old one.

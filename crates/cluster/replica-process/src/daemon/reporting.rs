@@ -150,6 +150,7 @@ impl Daemon {
                 || records::refused_files(service.image()),
                 |it| it.committed().refused_files.clone(),
             ),
+            owes_restart: service.owes_restart(),
             unsupported_calls: sandbox.map_or_else(Vec::new, |it| it.unsupported_calls()),
             unmet: sandbox.map(|it| it.unmet().clone()).unwrap_or_default(),
             system_files_percent: None,

@@ -34,6 +34,10 @@ impl MissingFiles {
         }
     }
 
+    pub(super) fn has_lacked_update_after(&self, revision: u64) -> bool {
+        self.unmet.iter().any(|(need, _)| matches!(need, Need::Update(it) if *it > revision))
+    }
+
     pub fn should_make_way(&self, now: Instant) -> bool {
         self.makes_way_until.is_some_and(|until| now < until)
     }

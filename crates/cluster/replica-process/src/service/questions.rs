@@ -72,6 +72,10 @@ impl Service {
                 ends_in_broken_write: self.broken_after == Some(replica.last()),
                 ..self.details(replica.clock.now())?
             }),
+            Question::InForce => {
+                ensure!(!image.is_torn(), "this replica is being copied to: ask another");
+                Answer::InForce(serde_json::to_string(&records::in_force(image, self.assignment.service))?)
+            }
             Question::Surviving => Answer::Surviving(self.surviving(replica)),
             Question::Snapshot => {
                 self.snapshot(file.context("nowhere to write")?.into(), replica)?;

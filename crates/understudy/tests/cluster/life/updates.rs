@@ -821,30 +821,39 @@ fn an_update_leaves_a_database_of_an_unknown_kind_whole() {
 }
 
 #[test]
-fn an_update_whose_files_a_recovery_has_lost_can_be_undone() {
+fn a_recovery_gives_up_the_updates_that_its_copy_has_missed() {
     let cluster = TestCluster::with(lab::dev::Layout { nodes: 5, ..Default::default() });
     for version in ["1", "2"] {
         fs::write(cluster.scratch(version), version).unwrap();
     }
-    cluster.ok("run app --copy 1:/version -- sleep 600");
+    cluster.ok("run app --copy 1:/version -- sh -c 'echo begun; exec sleep 600'");
+    cluster.ok("restart app");
+    let starts = || cluster.ok("logs app").matches("begun").count();
     let status = cluster.await_state("app", State::Protected);
     let (survivor, lost) = (status.backups[0], [status.primary.unwrap(), status.backups[1]]);
     let spares =
         Vec::from_iter(cluster.fleet().nodes.into_keys().filter(|it| *it != survivor && !lost.contains(it)));
     cluster.ok(&format!("dev fault kill {survivor} {} {}", spares[0], spares[1]));
     cluster.ok("update app --allow-restart --copy 2:/version");
+    cluster.ok("update app --allow-restart -e MISSED=yes --label tier=gold");
     cluster.ok(&format!("dev fault kill {} {}", lost[0], lost[1]));
     cluster.ok(&format!("dev fault restart {survivor} {} {}", spares[0], spares[1]));
     await_value(
         || cluster.fleet(),
         |it| it.reports.len() == 3 && !lost.iter().any(|node| it.is_alive(*node)),
     );
-    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    let recover = || cluster.command("recover app --accept-loss").output().unwrap();
+    let said = await_value(recover, |it| it.status.success()).stdout;
+    assert!(String::from_utf8_lossy(&said).contains("given up"));
     cluster.await_state("app", State::Protected);
 
-    cluster.refused("update app --memory 5G", "update app --undo");
-    cluster.ok("update app --allow-restart --undo");
-    assert!(cluster.ok("update app --allow-restart --no-patching").contains("restarted"));
+    let spec = cluster.ok("spec app");
+    assert!(spec.contains("tier=gold") && !spec.contains("MISSED"), "{spec}");
+    cluster.ok("update app --memory 5G");
+    cluster.refused("update app --copy 2:/version", "--allow-restart");
+    assert_eq!((starts(), cluster.ok("exec app -- cat /version").as_str()), (2, "1"));
+    cluster.ok("restart app");
+    await_value(starts, |it| *it == 3);
     cluster.ok("update app --allow-restart --copy 2:/version");
     assert_eq!(cluster.ok("exec app -- cat /version"), "2");
 }
