@@ -165,6 +165,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A full node's reports outgrew their room](reports-outgrew-their-room.md)
 - [A sound PostgreSQL was killed as unhealthy while one query waited for a lock](request-behind-a-long-one.md)
 - [An update that raised `--memory` restarted the program under the old limit](restart-under-the-old-limit.md)
+- [`restart` killed a daemon that `exec` had started again, with no signal](restarted-daemon-is-killed.md)
 - [`restore` was refused for an address that two backups had, or that `reclaim` had left without a network](restore-and-addresses.md)
 - [`restore --accept-loss` over a service with another address left all its clients hanging](restore-at-another-address.md)
 - [`restore --refresh-system` lost moved files, and mixed two trees](restore-mixes-trees.md)

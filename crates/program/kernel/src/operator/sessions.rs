@@ -213,7 +213,12 @@ impl Kernel {
             || self.operator.sessions.open.values().any(|session| session.pid == leader)
     }
 
-    /// Notes the end of a process, which may be a command's. Only a stop's script outlives the program.
+    /// Whether the command that leads this session is still running.
+    pub(crate) fn runs_command(&self, leader: Pid) -> bool {
+        self.operator.sessions.open.values().any(|it| it.pid == leader && it.exit.is_none())
+    }
+
+    /// Notes the end of a process, which may be a command's. Only in a stop does any outlive the program.
     pub(crate) fn note_end_for_sessions(&mut self, pid: Pid, status: ExitStatus) {
         let open = &mut self.operator.sessions.open;
         if let Some((&id, _)) = open.iter().find(|(_, session)| session.pid == pid && session.exit.is_none())
@@ -224,6 +229,7 @@ impl Kernel {
             && self.tasks.system.first_exit.is_some()
             && !(self.runs_stop_script() || self.is_staged())
             && self.tasks.threads.values().all(|thread| self.is_outsider(thread.pid))
+            && !(self.is_stopping() && self.has_any_to_stop())
         {
             self.kill_all();
         }

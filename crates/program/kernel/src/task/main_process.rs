@@ -157,6 +157,10 @@ impl Kernel {
         }
     }
 
+    pub(super) fn is_left_to_daemons(&self) -> bool {
+        self.tasks.main.named().is_none() && self.tasks.system.first_exit.is_some()
+    }
+
     /// A signal is on its way to a living process.
     pub(crate) fn note_signal(&mut self, pid: Pid, info: &SigInfo) {
         let (signal, sender) = (info.signal(), Pid(info.fields[0] as i32));

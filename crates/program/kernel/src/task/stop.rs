@@ -3,6 +3,8 @@
 //!
 //! With a script, the signal waits for that to end, and goes only to those that the script has not told.
 //!
+//! A daemon that an operator's command has started may have data to save too, and is stopped like the program's own.
+//!
 //! No process is told twice, since many take a second signal for an order to give up saving.
 
 use std::cell::LazyCell;
@@ -75,8 +77,41 @@ impl Kernel {
         !self.tasks.stop.script.is_empty()
     }
 
+    pub(crate) fn has_any_to_stop(&self) -> bool {
+        self.tasks.threads.values().any(|thread| self.is_to_stop(thread.pid))
+    }
+
+    /// Whether a process gets the signal and the grace. A check does not, nor does the script or a command that is still
+    /// running, such as a shell, but for any server that those have started.
+    fn is_to_stop(&self, pid: Pid) -> bool {
+        let script = self.tasks.stop.script.get(&0).map(|it| it.pid);
+        let serves = |pid| {
+            let leader = self.tasks.threads_of(pid).next();
+            leader.is_some_and(|tid| self.files_of(tid).any(|file| self.listens(file)))
+        };
+        let line = std::iter::successors(Some(pid), |&it| Some(self.tasks.processes.get(&it)?.parent));
+        let mut line = line
+            .take_while(|&it| it != Pid::INIT)
+            .filter_map(|it| Some((it, self.tasks.processes.get(&it)?)));
+        let verdict = |(pid, process): (Pid, &super::Process)| match () {
+            () if self.tasks.checkers.contains_key(&pid) => Some(false),
+            () if !self.is_outsider(pid) || serves(pid) => Some(true),
+            () => (script == Some(process.session) || self.runs_command(process.session)).then_some(false),
+        };
+        line.find_map(verdict).unwrap_or(true)
+    }
+
     fn tell_main_processes(&mut self, host: &mut dyn Host, signal: Signal) {
         let mut main = self.main_processes(host);
+        if self.is_left_to_daemons() {
+            let is_operators_daemon = |&pid: &Pid| {
+                let parent = self.tasks.processes[pid].parent;
+                self.is_outsider(pid)
+                    && self.is_to_stop(pid)
+                    && (parent == Pid::INIT || !self.is_to_stop(parent))
+            };
+            main.extend(self.tasks.processes.keys().copied().filter(is_operators_daemon));
+        }
         main.retain(|pid| self.tasks.leader(*pid).is_some());
         let known = BTreeSet::from_iter(self.tasks.stop.told.keys().copied());
         for pid in if main.len() > 1 { self.without_filters(main, signal) } else { main } {
@@ -102,7 +137,7 @@ impl Kernel {
             self.go_on_after_script(host, Some("took over half of the grace".to_owned()), signal);
         }
         let is_due = |&pid: &Pid| {
-            !self.tasks.stop.told.contains_key(&pid) && !self.is_outsider(pid) && self.expects(pid, signal)
+            !self.tasks.stop.told.contains_key(&pid) && self.is_to_stop(pid) && self.expects(pid, signal)
         };
         for pid in Vec::from_iter(self.tasks.processes.keys().copied().filter(is_due)) {
             self.tell_to_stop(pid, signal);
@@ -179,8 +214,10 @@ impl Kernel {
         let told = &self.tasks.stop.told;
         let (mut left, mut remaining) = (Vec::new(), Vec::from_iter(self.tasks.children_of(Pid::INIT)));
         while let Some(pid) = remaining.pop() {
-            if !self.is_outsider(pid) && !told.get(&pid).is_some_and(|it| it.is_main) {
-                left.extend((!told.contains_key(&pid) && self.tasks.leader(pid).is_some()).then_some(pid));
+            if !told.get(&pid).is_some_and(|it| it.is_main) {
+                let is_due =
+                    !told.contains_key(&pid) && self.tasks.leader(pid).is_some() && self.is_to_stop(pid);
+                left.extend(is_due.then_some(pid));
                 remaining.extend(self.tasks.children_of(pid));
             }
         }

@@ -47,6 +47,31 @@ fn clocks_that_are_ahead_do_not_hurry_a_removal() {
 }
 
 #[test]
+fn a_daemon_that_exec_has_started_gets_the_signal_and_the_grace_and_a_running_command_delays_nothing() {
+    let cluster = three_nodes();
+    let daemon =
+        "trap 'sleep 0.3; echo saved >> /tmp/saves; exit' TERM; touch /tmp/up; while :; do sleep 0.1; done";
+    std::fs::write(cluster.scratch("daemon"), daemon).unwrap();
+    let programs = [
+        ("foreground", "-- sleep 600"),
+        ("background", "--stop-cmd true -- sh -c 'sleep 600 &'"),
+        ("staged", "--staged -- sleep 600"),
+    ];
+    for (name, program) in programs {
+        cluster.ok(&format!("run {name} --copy daemon:/daemon {program}"));
+        cluster.ok(&format!("exec {name} -- sh -c 'setsid sh /daemon > /dev/null 2>&1 &'"));
+        let deaf = format!("exec {name} -- sh -c 'trap \"\" TERM; touch /tmp/open; sleep 600'");
+        let mut deaf = cluster.command(&deaf).spawn().unwrap();
+        cluster
+            .ok(&format!("exec {name} -- sh -c 'until [ -e /tmp/up -a -e /tmp/open ]; do sleep 0.1; done'"));
+        cluster.ok(&format!("restart {name} --grace 1m"));
+        assert!(!cluster.status(name).last_stop_killed, "{name}");
+        assert_eq!(cluster.ok(&format!("exec {name} -- cat /tmp/saves")), "saved\n", "{name}");
+        deaf.wait().unwrap();
+    }
+}
+
+#[test]
 fn a_token_lasts_for_its_length_among_wrong_clocks() {
     let cluster = with_movable_clocks();
     let token = |options: &str, error| {
