@@ -134,6 +134,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [The guide's reboot, run as a script, took two nodes down at once](maintenance-done-too-soon.md)
 - [A lower memory limit was not refused during an outage](memory-lowered-in-an-outage.md)
 - [Images were misread, and ordinary ones refused](misread-images.md)
+- [The guide to moving in could start a service on old data](moving-in-serves-old-data.md)
 - [After a lost etcd, `apply` started a second service of the same name](name-of-an-unheard-service.md)
 - [`update --no-patching` left the patches](no-patching-restarts-nothing.md)
 - [Python ran old code after `cp`, and after a file had come back](old-code-after-a-copy.md)
@@ -193,6 +194,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Replicas and daemons that had no place stayed](strays.md)
 - [One machine's pruning spoiled the backup that another was making](sweep-without-shared-locks.md)
 - [`cp` and a link beneath `--keep` put new tables under an old log, and a proposed `--keep` froze code](tables-beyond-the-rule.md)
+- [A tar lost names, owners and times, and a dropped ACL gave more access](tar-loses-names.md)
 - [A stop during a restart for health sent a second signal](told-to-stop-twice.md)
 - [A node that returned after a recovery and a `reclaim` deleted the newest copy](tombstone-names-no-copy.md)
 - [A service that was too large to load could not be given more memory](too-large-to-load.md)

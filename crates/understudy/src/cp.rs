@@ -10,9 +10,9 @@ use std::thread;
 use anyhow::{Context, Result, bail};
 use control::client::{ChangedMeanwhile, Cluster, Source};
 use control::home::Home;
-use model::{CopiedContent, CopiedFile};
+use model::{CopiedContent, CopiedFile, path_text};
 use operations::{Change, Content, File, Listing, Operation, OperationId};
-use sandbox::base::{Owners, list_files};
+use sandbox::base::{Original, Owners, list_files};
 use wire::ServiceName;
 
 use crate::operator::{Trust, with_cluster};
@@ -23,6 +23,7 @@ use crate::unpack::unpack;
 #[derive(clap::Args)]
 #[command(after_help = "\
 A destination that is a folder gets the source inside it; end the source with /. for only its contents.
+In a staged service, end such a destination with / to get a folder inside it.
 A copy into a service appears all at once or not at all. On the way out, - writes a tar archive.
 
 Examples:
@@ -86,14 +87,26 @@ async fn copy_in(
     let ((spec, _), (blobs, _folder)) = (cluster.details(fleet, service).await?, scratch_blobs()?);
     let (rules, program) = (model::FileRules::new(&spec.saved_paths(), &Default::default()), spec.program);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
-    let (files, hard_links) = list_files(owners, &program, source, &blobs)?;
-    let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));
+    let Original { files, names, fifos } = list_files(owners, &program, source, &blobs)?;
+    let wants_contents = source.to_string_lossy().ends_with("/.");
+    let name = source
+        .file_name()
+        .filter(|_| !wants_contents)
+        .map(|name| path_text::from_bytes(name.as_encoded_bytes()));
+    let mut paths = files.iter().map(|it| &it.path).chain(&name);
+    let odd = fifos.first().or_else(|| paths.find(|it| path_text::to_bytes(it) != it.as_bytes()));
+    let is_old = |node: &_| fleet.nodes.get(node).is_some_and(|it| !it.versions.knows_all_options());
+    if let Some((path, node)) = odd.zip(service.holders().find(is_old)) {
+        bail!(
+            "nothing is copied, since {path:?} is a FIFO or not UTF-8, which the release of {node} can't take: upgrade it"
+        );
+    }
+    let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, &fifos, overwrite)));
+    let hard_links = Vec::from_iter(names.into_values());
     let (hash, size) = blobs.ingest(&postcard::to_stdvec(&(&changes, hard_links, rules))?[..], None)?;
     let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));
     let stock = cluster.stock(fleet, service, &needed, &blobs).await?;
 
-    let wants_contents = source.to_string_lossy().ends_with("/.");
-    let name = source.file_name().filter(|_| !wants_contents).map(|name| name.to_string_lossy().into_owned());
     let destination =
         Path::new("/").join(program.workdir.unwrap_or_default()).join(path).display().to_string();
     let copy = Operation::CopyIn { listing: Listing { hash, size }, name, destination };
@@ -106,9 +119,11 @@ async fn copy_in(
 
 fn addition(
     CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFile,
+    fifos: &BTreeSet<String>,
     overwrite: bool,
 ) -> Change {
     let content = match content {
+        _ if fifos.contains(&path) => Content::Fifo,
         CopiedContent::Directory => Content::Directory,
         CopiedContent::File { hash, size } => Content::File { hash, size },
         CopiedContent::Symlink { target } => Content::Symlink { target },

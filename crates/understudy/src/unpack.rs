@@ -9,7 +9,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, PermissionsExt, lchown, symlink};
+use std::os::unix::fs::{FileExt, FileTypeExt, PermissionsExt, lchown, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -66,12 +66,17 @@ fn unpack_into(
             continue;
         };
         let folder = root.descend(above)?;
-        require_replaceable(&folder.path().join(name)).with_context(|| format!("at {name:?}"))?;
+        let present = folder.path().join(name);
+        if kind == EntryType::Fifo && present.symlink_metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+            continue;
+        }
+        require_replaceable(&present).with_context(|| format!("at {name:?}"))?;
         let written = match kind {
             EntryType::Directory => folder.make_folder(name).map(|()| None),
             _ if folder.enter(name).is_ok() => Err(io::Error::from(rustix::io::Errno::ISDIR).into()),
             EntryType::Regular => folder.write_file(member.size(), &mut member, about).map(Some),
             EntryType::Symlink => folder.make_link(&member.link_name()?.unwrap_or_default(), about).map(Some),
+            EntryType::Fifo => folder.make_fifo(about).map(Some),
             EntryType::Link => {
                 let first = names_under(top, &member.link_name()?.unwrap_or_default())?;
                 let now = files.get(&first).context("the archive has a hard link to none of its files")?;
@@ -126,8 +131,10 @@ struct About {
 impl About {
     fn of(header: &tar::Header, keep_owners: bool) -> Result<Self> {
         let owners = (header.uid()?.try_into()?, header.gid()?.try_into()?);
+        // No file that a program has made may run here with its owner's or its group's rights.
+        let special = if keep_owners && header.entry_type().is_dir() { 0o3000 } else { 0 };
         Ok(Self {
-            permissions: header.mode()? & 0o777,
+            permissions: header.mode()? & (0o777 | special),
             modified: header.mtime()?.try_into().unwrap_or(u32::MAX),
             owners: keep_owners.then_some(owners),
         })
@@ -226,6 +233,14 @@ impl Folder {
         let link = |path: &Path| fs::hard_link(from.path().join(file), path);
         let new = tempfile::Builder::new().make_in(self.path(), link);
         name_of_kept(new.context("can't make a hard link: copy to - for a tar archive")?.into_temp_path())
+    }
+
+    fn make_fifo(&self, about: About) -> Result<OsString> {
+        let make = |path: &Path| Ok(rustix::fs::mkfifoat(rustix::fs::CWD, path, Mode::RUSR)?);
+        let new = tempfile::Builder::new().make_in(self.path(), make)?;
+        let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        about.give_to(&rustix::fs::open(new.path(), flags, Mode::empty())?.into())?;
+        name_of_kept(new.into_temp_path())
     }
 
     fn make_link(&self, target: &Path, about: About) -> Result<OsString> {

@@ -277,14 +277,21 @@ pub struct File {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Content {
     Directory,
-    File { hash: ContentHash, size: u64 },
-    Symlink { target: String },
+    File {
+        hash: ContentHash,
+        size: u64,
+    },
+    Symlink {
+        target: String,
+    },
+    /// Only `cp` brings one. Release 0.4 refuses a list that has it.
+    Fifo,
 }
 
 /// The blobs that some changes bring.
 pub fn blobs_of(changes: &[Change]) -> impl Iterator<Item = ContentHash> + '_ {
     changes.iter().filter_map(|change| match change.file.as_ref()?.content {
         Content::File { hash, .. } => Some(hash),
-        Content::Directory | Content::Symlink { .. } => None,
+        Content::Directory | Content::Symlink { .. } | Content::Fifo => None,
     })
 }

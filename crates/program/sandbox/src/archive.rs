@@ -105,8 +105,9 @@ impl Archive {
                 continue;
             }
             match kind {
-                ExportedKind::Directory => {
-                    header.set_entry_type(EntryType::Directory);
+                ExportedKind::Directory | ExportedKind::Fifo => {
+                    let is_fifo = kind == ExportedKind::Fifo;
+                    header.set_entry_type(if is_fifo { EntryType::Fifo } else { EntryType::Directory });
                     archive.append_data(&mut header, name, io::empty())?;
                 }
                 ExportedKind::Symlink { target } => {

@@ -133,10 +133,7 @@ impl<'a> Secrets<'a> {
             let path = sandbox::base::place_of_copy(&program, name, named)
                 .with_context(|| format!("the secret {name} can't go to {named}"))?;
             let named_path = Some(spelled_out(&program, (name, named), &path)).filter(|it| *it != path);
-            ensure!(
-                !is_the_kernels(&path),
-                "the secret {name} can't go to {path}, since that folder is the kernel's: choose another, such as /run"
-            );
+            sandbox::base::require_outside_kernels(&path).with_context(|| format!("the secret {name}"))?;
             let held = old
                 .secrets
                 .iter()
@@ -215,12 +212,6 @@ pub fn version_held(program: &ProgramSpec, name: &str, contents: &[u8]) -> Optio
         it.name == name && file_at(program, &it.path).is_some_and(|it| it.content == content)
     };
     program.secrets.iter().find(has_them).map(|it| it.version)
-}
-
-/// A file there would be hidden, or take the place of a device.
-fn is_the_kernels(path: &str) -> bool {
-    ["/proc", "/sys", "/dev"].iter().any(|folder| Path::new(path).starts_with(folder))
-        && !path.starts_with("/dev/shm/")
 }
 
 /// A program's files are in order of path.

@@ -16,7 +16,8 @@ pub fn all() -> Vec<Trial> {
         a_root_and_each_of_its_tars_give_the_files_that_linux_shows,
         a_tar_of_which_only_some_members_would_be_read_is_refused,
         what_a_root_has_besides_is_named_and_an_acl_leaves_no_wider_mode,
-        too_many_holes_are_refused_unless_they_only_record_logins
+        too_many_holes_are_refused_unless_they_only_record_logins,
+        a_copy_gets_no_wider_mode_for_its_acl_and_goes_nowhere_that_it_would_not_be_seen
     ]
 }
 
@@ -29,12 +30,15 @@ const FILLING: &str = r#"
     for at in 1 40 41 600 1000 1001 1119; do echo $at | dd of=srv/holes bs=64k seek=$at conv=notrunc status=none; done
     chown 0:110 var/log && chmod 2775 var/log
     chown 7:7 run/app && echo 2 > run/app/pid && echo stale > proc/1/status && mknod srv/disk b 8 0 && echo no > dev/null
+    long=$(printf 'srv/long%0110d\n.' 0) && echo 1 > "$long"1 && echo 22 > "$long"2 && chown 3000000:3000001 "$long"1
+    ln -s "$long"1 srv/link && touch srv/early srv/late
     find . -exec touch -h -d @1000000000 {} +
+    touch -d @-315619200 srv/early && touch -d @9000000000 srv/late
 "#;
 
 const LOOK: &str =
-    "cd srv; busybox stat -c '%n %a %u %g %h %s %Y %F' a ../etc/b .wh.a caf* holes; busybox cat a .wh.a caf*
-    busybox md5sum holes; busybox stat -c '%a %u %F' pipe ../run/app ../var/log; [ a -ef ../etc/b ]";
+    "cd srv; busybox stat -c '%n %a %u %g %h %s %Y %F' a ../etc/b .wh.a caf* holes long* early late; busybox cat a .wh.a caf*
+    busybox readlink link; busybox md5sum holes; busybox stat -c '%a %u %F' pipe ../run/app ../var/log; [ a -ef ../etc/b ]";
 
 fn machine() -> TempDir {
     let folder = TempDir::new().unwrap();
@@ -60,6 +64,7 @@ fn a_root_and_each_of_its_tars_give_the_files_that_linux_shows() {
         ("gnu.tar", "-S -C old ."),
         ("whole.tar.gz", "-I 'gzip -1' -C old ."),
         ("posix.tar.xz", "-SJ --acls --xattrs -C old ."),
+        ("parallel.tar.zst", "-S -I pzstd --format=posix -C old ."),
         ("posix0.0.tar", "-S --format=posix --sparse-version=0.0 -C old ."),
         ("posix0.1.tar", "-S --format=posix --sparse-version=0.1 -C old ."),
         ("incremental.tar", "-S -g snapshot -C old ."),
@@ -94,15 +99,43 @@ fn a_tar_of_which_only_some_members_would_be_read_is_refused() {
     }
 }
 
+/// The owner may read and write, user 9 has `rights`, and the owning group and all others may read.
+fn give_acl(folder: &TempDir, path: &str, rights: u8) {
+    let entries =
+        [(1, 6, u32::MAX), (2, rights, 9), (4, 4, u32::MAX), (0x10, 6, u32::MAX), (0x20, 4, u32::MAX)];
+    let entries = entries.map(|(tag, rights, id)| [[tag, 0, rights, 0], id.to_le_bytes()].concat());
+    let acl = [vec![2, 0, 0, 0], entries.concat()].concat();
+    setxattr(folder.path().join(path), "system.posix_acl_access", &acl, XattrFlags::empty()).unwrap();
+}
+
+fn a_copy_gets_no_wider_mode_for_its_acl_and_goes_nowhere_that_it_would_not_be_seen() {
+    let folder = TempDir::new().unwrap();
+    shell(&folder, "mkdir -p app root/proc/1; touch app/shared app/barred \"$(printf 'app/caf\\351')\"");
+    give_acl(&folder, "app/shared", 6);
+    give_acl(&folder, "app/barred", 0);
+    let with = |copy: &str| {
+        let look = "cd /app; stat -c %a shared barred; ls -b caf*";
+        let arguments = ["--copy", "app:/app", "--copy", copy, "--", "sh", "-ec", look];
+        Running::start(sandbox(&arguments).current_dir(&folder)).finish()
+    };
+    assert_eq!(with("app:/dev/shm").expect_success(), "644\n600\ncaf\\351\n");
+    for (copy, cause) in [
+        ("app/shared:/dev/null", "is the kernel's"),
+        ("app:/proc", "is the kernel's"),
+        ("root:/", "is the kernel's"),
+        ("app/shared:/app/barred/inside", "beneath a file"),
+    ] {
+        let Finished { status, stderr, .. } = with(copy);
+        assert!(!status.success() && stderr.contains(cause), "{copy}: {stderr}");
+    }
+}
+
 fn what_a_root_has_besides_is_named_and_an_acl_leaves_no_wider_mode() {
     let folder = machine();
     let _socket = UnixListener::bind(folder.path().join("old/srv/socket")).unwrap();
     shell(&folder, "rm old/srv/holes; echo > old/srv/shared; mkdir -m 700 old/root");
     // The owner and user 9 may read and write, and the owning group only read.
-    let entries = [(1, 6, u32::MAX), (2, 6, 9), (4, 4, u32::MAX), (0x10, 6, u32::MAX), (0x20, 4, u32::MAX)];
-    let entries = entries.map(|(tag, rights, id)| [[tag, 0, rights, 0], id.to_le_bytes()].concat());
-    let (shared, acl) = (folder.path().join("old/srv/shared"), [vec![2, 0, 0, 0], entries.concat()].concat());
-    setxattr(&shared, "system.posix_acl_access", &acl, XattrFlags::empty()).unwrap();
+    give_acl(&folder, "old/srv/shared", 6);
     assert_eq!(shell(&folder, "stat -c %a old/srv/shared; tar -cf old.tar --acls -C old ."), "664\n");
     for image in ["old", "old.tar"] {
         let finished = run(&folder, image, "busybox stat -c %a /srv/shared");

@@ -35,10 +35,11 @@ pub enum ExportedKind {
         size: u64,
         backing: Option<Backing>,
     },
+    Fifo,
 }
 
 impl Kernel {
-    /// A file, or a directory and all that is beneath it, parents first. Special files are left out.
+    /// A file, or a directory and all that is beneath it, parents first. Sockets and devices are left out.
     ///
     /// This brings base files into the kernel, so it is meant for a copy that was loaded for the purpose.
     pub fn export_files(&mut self, base: &mut dyn Base, path: &[u8]) -> Result<Vec<ExportedFile>, Errno> {
@@ -60,6 +61,7 @@ impl Kernel {
                     ExportedKind::File { size: regular.size, backing: regular.backing() }
                 }
                 Kind::Symlink(target) => ExportedKind::Symlink { target: target.clone() },
+                Kind::Fifo(_) if !path.is_empty() => ExportedKind::Fifo,
                 _ => continue,
             };
             let Inode { permissions, uid, gid, modified, .. } = tree.inodes[id];

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 
 use abi::Errno;
 use linux_raw_sys::general::IN_CLOSE_WRITE;
+use model::path_text;
 use operations::{Change, Content, File, Listing};
 use serde::de::DeserializeOwned;
 
 use super::inode::Data;
 use super::names::put_new;
+use super::staging::is_meant_in_place;
 use super::tree::{file_footprint, join};
 use super::update::{Replaced, check_copy, forget_compiled, join_hard_links, time_of_copy};
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Walk, report};
@@ -35,17 +37,19 @@ pub(crate) fn copy_in(
     require_room(cx, changes.iter().map(footprint).sum())?;
     let is_folder = |file: &File| file.content == Content::Directory;
     let top_is_folder = changes.first().and_then(|top| top.file.as_ref()).is_some_and(is_folder);
-    let (directory, name) =
-        find_top(cx, destination, name, top_is_folder).map_err(|errno| format!("{destination}: {errno}"))?;
+    let is_in_place = top_is_folder && name.is_some() && is_meant_in_place(cx, destination, &changes)?;
+    let (directory, name) = find_top(cx, destination, name.filter(|_| !is_in_place), top_is_folder)
+        .map_err(|errno| format!("{destination}: {errno}"))?;
     for is_for_real in [false, true] {
         // Where each folder of the listing is, if it exists.
         let (mut folders, mut replaced) = (BTreeMap::new(), Vec::new());
         for Change { path, file, existed } in &changes {
             let Some(file) = file else { continue };
             let (above, last) = path.rsplit_once('/').unwrap_or(("", path));
+            let own_name = path_text::to_bytes(last);
             let (directory, name) = match folders.get(above) {
                 _ if path.is_empty() => (Some(directory), &name[..]),
-                Some(&directory) if is_name(last) => (directory, last.as_bytes()),
+                Some(&directory) if is_name(last) => (directory, &own_name[..]),
                 _ => return Err("the list of files is damaged".to_owned()),
             };
             let failed = |errno| format!("{}: {errno}", [destination, path].join("/").trim_end_matches('/'));
@@ -67,7 +71,7 @@ pub(crate) fn copy_in(
         path_in(cx, directory, &name)
     };
     for paths in hard_links {
-        join_hard_links(cx, paths.iter().map(|path| join(&top, path.as_bytes())).collect());
+        join_hard_links(cx, paths.iter().map(|path| join(&top, &path_text::to_bytes(path))).collect());
     }
     Ok(())
 }
@@ -81,12 +85,12 @@ fn find_top(
 ) -> Result<(InodeId, Vec<u8>), Errno> {
     let target = Walk::new(cx, Fd::WORKING_DIRECTORY).target(destination.as_bytes(), Follow::Yes)?;
     let (directory, name) = match target.node {
-        Some(node) if node.is_directory(cx.kernel) => (node, name.unwrap_or(".").into()),
+        Some(node) if node.is_directory(cx.kernel) => (node, path_text::to_bytes(name.unwrap_or("."))),
         None if target.ends_in_slash && !is_folder => return Err(Errno::ENOENT),
         _ => (target.directory, target.name),
     };
     let Node::Inode(directory) = directory else { return Err(Errno::EROFS) };
-    require(name == b"." || str::from_utf8(&name).is_ok_and(is_name), Errno::EINVAL)?;
+    require(name == b"." || is_name(&path_text::from_bytes(&name)), Errno::EINVAL)?;
     Ok((directory, name))
 }
 
@@ -135,9 +139,8 @@ pub(super) fn require_room(cx: &Call, bytes: u64) -> Result<(), String> {
 pub(super) fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<InodeId, Errno> {
     let (kind, base_kind) = match &file.content {
         Content::Directory => (Kind::EMPTY_DIRECTORY, BaseKind::Directory),
-        Content::Symlink { target } => {
-            (Kind::Symlink(model::path_text::to_bytes(target)), BaseKind::Directory)
-        }
+        Content::Symlink { target } => (Kind::Symlink(path_text::to_bytes(target)), BaseKind::Directory),
+        Content::Fifo => (Kind::Fifo(cx.kernel.fresh_id()), BaseKind::Directory),
         &Content::File { size, .. } => (Kind::empty_file(), BaseKind::File { size }),
     };
     let File { mode, uid, gid, modified, .. } = *file;
@@ -161,7 +164,9 @@ pub(super) fn child(cx: &mut Call, directory: InodeId, name: &[u8]) -> Result<Op
 }
 
 pub(super) fn is_name(name: &str) -> bool {
-    !matches!(name, "" | "." | "..") && name.len() <= super::NAME_MAX && !name.contains(['/', '\0'])
+    !matches!(name, "" | "." | "..")
+        && path_text::to_bytes(name).len() <= super::NAME_MAX
+        && !name.contains(['/', '\0'])
 }
 
 /// Also gives the bytes that follow it.

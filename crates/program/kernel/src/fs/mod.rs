@@ -25,6 +25,7 @@ mod permission;
 mod proc;
 mod regular;
 mod space;
+mod staging;
 mod start;
 mod terminals;
 mod tree;

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use image::BlobStore;
-use model::{CopiedContent, CopiedFile, ProgramSpec, User};
+use model::{CopiedContent, CopiedFile, ProgramSpec, User, path_text};
 use trees::{Shape, SystemFolders};
 
+use super::attributes;
 use super::manifest::{Manifest, join};
 
 /// `HOST_PATH[:GUEST_PATH]`. A relative guest path starts at the program's working directory.
@@ -51,6 +53,10 @@ pub enum Owners {
 /// Debian's and most other systems' accounts for servers.
 const SYSTEM_ACCOUNTS: std::ops::Range<u32> = 1..1000;
 
+/// A machine's root has these too, and they may be brought while they are empty.
+const KERNELS_FOLDERS: [&str; 5] = ["/proc", "/sys", "/dev", "/dev/pts", "/dev/shm"];
+const NO_FILE: &str = "it is not a file, a folder or a symbolic link";
+
 impl Owners {
     fn assign(self, program: &ProgramSpec, file: &mut CopiedFile) {
         let is_a_servers =
@@ -74,6 +80,16 @@ pub fn place_of_copy(program: &ProgramSpec, name: &str, guest: &str) -> io::Resu
     destination(program, &Manifest::again(program.copies.clone()), &copy, false)
 }
 
+/// A file there would be hidden, or take the place of a device.
+pub fn require_outside_kernels(path: &str) -> io::Result<()> {
+    if KERNELS_FOLDERS.iter().any(|it| Path::new(path).starts_with(it)) && !path.starts_with("/dev/shm/") {
+        return Err(io::Error::other(format!(
+            "it can't go to {path}, since that folder is the kernel's: choose another, such as /run"
+        )));
+    }
+    Ok(())
+}
+
 /// Gives the program's user the copies that were made for a `former` one.
 pub fn hand_over_copies(program: &mut ProgramSpec, former: User) {
     let was_theirs =
@@ -87,12 +103,14 @@ pub fn hand_over_copies(program: &mut ProgramSpec, former: User) {
 #[derive(Default)]
 pub struct Originals(BTreeMap<PathBuf, Original>);
 
-/// With paths relative to itself.
+/// A file, or a folder and all that is in it, parents first, with paths relative to itself.
 #[derive(Default)]
-struct Original {
-    files: Vec<CopiedFile>,
+pub struct Original {
+    pub files: Vec<CopiedFile>,
     /// Those of each file that has several, by its device and inode.
-    names: BTreeMap<(u64, u64), BTreeSet<String>>,
+    pub names: BTreeMap<(u64, u64), BTreeSet<String>>,
+    /// `files` has each as an empty folder.
+    pub fifos: BTreeSet<String>,
 }
 
 impl Original {
@@ -115,11 +133,21 @@ impl Originals {
         let mut manifest = Manifest::again(std::mem::take(&mut program.copies));
         let outcome = copies.iter().try_for_each(|copy| {
             let guest = destination(program, &manifest, copy, copy.host.is_dir());
-            let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
+            let failed = |cause| CopyError { path: copy.host.clone(), cause };
+            let guest = guest.map_err(failed)?;
+            let mut above = guest.match_indices('/').filter_map(|(end, _)| manifest.get(&guest[..end]));
+            if above.any(|it| it.content != CopiedContent::Directory) {
+                return Err(failed(io::Error::other(format!(
+                    "it can't go to {guest}, which lies beneath a file"
+                ))));
+            }
             if !self.0.contains_key(&copy.host) {
                 self.0.insert(copy.host.clone(), Original::read(&copy.host, blobs)?);
             }
-            let (Original { files, names }, mut brought) = (&self.0[&copy.host], BTreeSet::new());
+            let (Original { files, names, fifos }, mut brought) = (&self.0[&copy.host], BTreeSet::new());
+            if let Some(fifo) = fifos.first() {
+                return Err(CopyError { path: copy.host.join(fifo), cause: io::Error::other(NO_FILE) });
+            }
             let is_of_image = |manifest: &Manifest, names: &[String]| {
                 names.iter().any(|it| manifest.get(it).is_some_and(|file| file.is_from_image))
             };
@@ -128,6 +156,9 @@ impl Originals {
             for mut file in files.iter().cloned() {
                 owners.assign(program, &mut file);
                 let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
+                if file.content != CopiedContent::Directory || !KERNELS_FOLDERS.contains(&path.as_str()) {
+                    require_outside_kernels(&path).map_err(failed)?;
+                }
                 brought.insert(path.clone());
                 manifest.insert(CopiedFile { path, ..file });
             }
@@ -145,17 +176,17 @@ impl Originals {
     }
 }
 
-/// A file, or a folder and all that is in it, parents first, with paths relative to it, and the paths of each file that
-/// has several. Contents go in `blobs`.
+/// Contents go in `blobs`.
 pub fn list_files(
     owners: Owners,
     program: &ProgramSpec,
     host: &Path,
     blobs: &BlobStore,
-) -> Result<(Vec<CopiedFile>, Vec<BTreeSet<String>>), CopyError> {
-    let Original { mut files, names } = Original::read(host, blobs)?;
-    files.iter_mut().for_each(|file| owners.assign(program, file));
-    Ok((files, names.into_values().filter(|names| names.len() > 1).collect()))
+) -> Result<Original, CopyError> {
+    let mut original = Original::read(host, blobs)?;
+    original.files.iter_mut().for_each(|file| owners.assign(program, file));
+    original.names.retain(|_, names| names.len() > 1);
+    Ok(original)
 }
 
 fn destination(
@@ -190,7 +221,7 @@ fn destination(
             None => system_kind(&guest).map_or_else(is_made_at_start, |shape| shape == Shape::Folder),
         };
     match copy.host.file_name() {
-        Some(name) if names_folder && !is_folder => Ok(join(&guest, text(name.as_ref())?)),
+        Some(name) if names_folder && !is_folder => Ok(join(&guest, &text(name.as_ref()))),
         _ => Ok(guest),
     }
 }
@@ -203,11 +234,19 @@ fn add_tree(
     blobs: &BlobStore,
 ) -> Result<(), CopyError> {
     let failed = |cause| CopyError { path: host.to_owned(), cause };
-    let Some(content) = content(host, metadata, blobs).map_err(failed)? else {
-        return Err(failed(io::Error::other("it is not a file, a folder or a symbolic link")));
+    // One that is named itself is likely to be `<(command)`, whose output is meant.
+    let is_fifo = metadata.file_type().is_fifo() && !guest.is_empty();
+    let Some(content) =
+        content(host, metadata, blobs).map_err(failed)?.or(is_fifo.then_some(CopiedContent::Directory))
+    else {
+        return Err(failed(io::Error::other(NO_FILE)));
     };
     let modified = super::nanoseconds(metadata.mtime(), metadata.mtime_nsec());
-    let mode = metadata.mode() & 0o7777;
+    let mut mode = metadata.mode() & 0o7777;
+    // The top may have been named by a link.
+    let real = guest.is_empty().then(|| host.canonicalize().ok()).flatten();
+    attributes::drop_all(real.as_deref().unwrap_or(host), &mut mode);
+    original.fifos.extend(is_fifo.then(|| guest.clone()));
     let (uid, gid) = (metadata.uid(), metadata.gid());
     if metadata.is_file() && metadata.nlink() > 1 {
         original.names.entry((metadata.dev(), metadata.ino())).or_default().insert(guest.clone());
@@ -225,7 +264,7 @@ fn add_tree(
         for child in fs::read_dir(host).map_err(failed)? {
             let child = child.map_err(failed)?;
             let (name, metadata) = (child.file_name(), child.metadata().map_err(failed)?);
-            let guest = text(&Path::new(&guest).join(name)).map_err(failed)?.to_owned();
+            let guest = Path::new(&guest).join(text(name.as_ref())).display().to_string();
             // What a server that ran here has left behind means nothing anywhere else.
             if !metadata.file_type().is_socket() {
                 add_tree(original, &child.path(), &metadata, guest, blobs)?;
@@ -239,7 +278,7 @@ fn content(host: &Path, metadata: &Metadata, blobs: &BlobStore) -> io::Result<Op
     Ok(Some(if metadata.is_dir() {
         CopiedContent::Directory
     } else if metadata.is_symlink() {
-        CopiedContent::Symlink { target: text(&fs::read_link(host)?)?.to_owned() }
+        CopiedContent::Symlink { target: text(&fs::read_link(host)?) }
     } else if metadata.is_file() {
         let (hash, size) = blobs.ingest_file(&File::open(host)?)?;
         CopiedContent::File { hash, size }
@@ -248,6 +287,6 @@ fn content(host: &Path, metadata: &Metadata, blobs: &BlobStore) -> io::Result<Op
     }))
 }
 
-fn text(name: &Path) -> io::Result<&str> {
-    name.to_str().ok_or_else(|| io::Error::other(format!("the name {name:?} is not UTF-8")))
+fn text(name: &Path) -> String {
+    path_text::from_bytes(name.as_os_str().as_bytes())
 }

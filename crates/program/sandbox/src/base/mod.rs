@@ -2,6 +2,7 @@
 //! the service's own copies laid over them.
 
 mod accounts;
+mod attributes;
 mod changes;
 mod class_data;
 mod copy;
@@ -27,7 +28,8 @@ pub use self::accounts::{account_files, find_account_again, find_user};
 pub use self::changes::changes;
 pub(crate) use self::changes::system_changes;
 pub use self::copy::{
-    CopyError, CopySpec, Originals, Owners, add_copy, hand_over_copies, list_files, place_of_copy,
+    CopyError, CopySpec, Original, Originals, Owners, add_copy, hand_over_copies, list_files, place_of_copy,
+    require_outside_kernels,
 };
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};

@@ -10,7 +10,9 @@ use model::{CopiedContent, CopiedFile};
 use tar::EntryType;
 
 use super::ImageError;
+use super::members::{self, Fields};
 use super::sparse::Sparse;
+use crate::base::attributes;
 use crate::base::manifest::{Manifest, join};
 
 /// Prefixes the name of something to remove.
@@ -133,8 +135,8 @@ pub(super) fn apply_again(
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
     let (mut added, mut whiteouts) = (BTreeSet::new(), Vec::new());
-    for member in tar::Archive::new(unpacked).entries()? {
-        let member = Member::of(member?)?;
+    members::for_each(unpacked, |entry, fields| {
+        let member = Member::of(entry, fields)?;
         let (path, holes) = (member.path.clone(), member.holes()?);
         sparse_bytes = sparse_bytes.saturating_add(holes);
         if sparse_bytes > MOST_SPARSE_BYTES {
@@ -150,7 +152,8 @@ pub(super) fn apply_again(
                 additions.extend(member.read(blobs)?);
             }
         }
-    }
+        Ok(())
+    })?;
     for path in whiteouts {
         // What is behind a link that this layer replaces is not in the whiteout's folder.
         let is_link = |file: &CopiedFile| matches!(file.content, CopiedContent::Symlink { .. });
@@ -218,7 +221,10 @@ fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     let mut layer = BufReader::new(layer);
     Ok(match layer.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(Gzip(Some(GzDecoder::new(layer)))),
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(layer)?),
+        // The second is a frame to skip, which `pzstd` begins with.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::with_buffer(layer)?)
+        }
         [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(lzma_rust2::XzReader::new(layer, true)),
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => {
             return Err(io::Error::other(
@@ -233,15 +239,17 @@ fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
 pub(super) struct Member<'a, R: Read> {
     pub entry: tar::Entry<'a, R>,
     pub path: String,
+    pub fields: Fields,
     sparse: Option<Sparse>,
 }
 
 impl<'a, R: Read> Member<'a, R> {
-    pub fn of(mut entry: tar::Entry<'a, R>) -> Result<Self, ImageError> {
+    pub fn of(entry: tar::Entry<'a, R>, fields: Fields) -> Result<Self, ImageError> {
         let is_plain = matches!(entry.header().entry_type(), EntryType::Regular);
-        let sparse = if is_plain { Sparse::of(&mut entry)? } else { None };
-        let path = confine(sparse.as_ref().and_then(|it| it.name.as_deref()).unwrap_or(&entry.path_bytes()))?;
-        Ok(Self { entry, path, sparse })
+        let sparse = if is_plain { Sparse::of(&fields)? } else { None };
+        let name = sparse.as_ref().and_then(|it| it.name.as_deref()).or(fields.get("path"));
+        let path = confine(name.unwrap_or(&entry.path_bytes()))?;
+        Ok(Self { entry, path, fields, sparse })
     }
 
     /// How many more bytes it has than the archive stores.
@@ -260,13 +268,18 @@ impl<'a, R: Read> Member<'a, R> {
         let kind = self.entry.header().entry_type();
         kind.is_dir()
             || kind == EntryType::new(b'D')
-            || kind.is_file() && self.entry.path_bytes().ends_with(b"/")
+            || kind.is_file() && self.fields.get("path").unwrap_or(&self.entry.path_bytes()).ends_with(b"/")
     }
 
     /// Devices are left out: the sandbox has its own.
     pub fn read(self, blobs: &BlobStore) -> Result<Option<Addition>, ImageError> {
-        let (is_folder, Self { mut entry, path, sparse }) = (self.is_folder(), self);
-        let link = entry.link_name_bytes().unwrap_or_default().into_owned();
+        let (is_folder, Self { mut entry, path, fields, sparse }) = (self.is_folder(), self);
+        let link = fields
+            .get("linkpath")
+            .map(Into::into)
+            .or(entry.link_name_bytes())
+            .unwrap_or_default()
+            .into_owned();
         let content = match entry.header().entry_type() {
             _ if is_folder => CopiedContent::Directory,
             EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
@@ -282,13 +295,17 @@ impl<'a, R: Read> Member<'a, R> {
         };
         let header = entry.header();
         let addition = if header.entry_type() == EntryType::Fifo { Addition::Fifo } else { Addition::File };
+        let mut mode = header.mode()? & 0o7777;
+        fields.iter().for_each(|(key, value)| _ = attributes::drop_field(key, value, &mut mode));
         Ok(Some(addition(CopiedFile {
             is_from_image: true,
             path,
-            mode: header.mode()? & 0o7777,
-            uid: header.uid().unwrap_or(0) as u32,
-            gid: header.gid().unwrap_or(0) as u32,
-            modified: crate::base::nanoseconds(header.mtime().unwrap_or(0) as i64, 0),
+            mode,
+            uid: fields.number("uid").or(header.uid().ok()).unwrap_or(0) as u32,
+            gid: fields.number("gid").or(header.gid().ok()).unwrap_or(0) as u32,
+            modified: fields
+                .modified()
+                .unwrap_or(crate::base::nanoseconds(header.mtime().unwrap_or(0) as i64, 0)),
             content,
         })))
     }

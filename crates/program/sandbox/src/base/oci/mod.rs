@@ -5,6 +5,7 @@ mod health_check;
 mod layer;
 mod layout;
 mod machine;
+mod members;
 mod source;
 mod sparse;
 

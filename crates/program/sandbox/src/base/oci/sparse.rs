@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 
 use super::ImageError;
+use super::members::{BLOCK, Fields};
 
-const BLOCK: usize = 512;
 const MOST_PIECES: u64 = 1 << 22;
 
 /// What a member's extended header says.
@@ -19,11 +19,11 @@ pub(super) struct Sparse {
 }
 
 impl Sparse {
-    pub fn of(member: &mut tar::Entry<impl Read>) -> Result<Option<Self>, ImageError> {
+    pub fn of(fields: &Fields) -> Result<Option<Self>, ImageError> {
         let mut found = None::<Self>;
-        for field in member.pax_extensions()?.into_iter().flatten().flatten() {
-            let Some(key) = field.key_bytes().strip_prefix(b"GNU.sparse.") else { continue };
-            let (sparse, value) = (found.get_or_insert_default(), field.value_bytes());
+        for (key, value) in fields.iter() {
+            let Some(key) = key.strip_prefix(b"GNU.sparse.") else { continue };
+            let sparse = found.get_or_insert_default();
             match key {
                 b"name" => sparse.name = Some(value.to_vec()),
                 b"size" | b"realsize" => sparse.size = number(value)?,

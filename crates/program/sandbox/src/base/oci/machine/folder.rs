@@ -11,17 +11,15 @@ use std::thread;
 
 use image::BlobStore;
 use model::{CopiedContent, CopiedFile, path_text};
-use rustix::fs::{Mode, OFlags, SeekFrom, lgetxattr, llistxattr, seek};
+use rustix::fs::{Mode, OFlags, SeekFrom, seek};
 
-use super::attributes::ACL;
 use super::{Machine, Omission};
+use crate::base::attributes;
 use crate::base::manifest::join;
 use crate::base::oci::ImageError;
 use crate::base::oci::layer::Addition;
 
 const MOST_READERS: usize = 8;
-/// Linux's limit, for one attribute and for the list of their names.
-const LONGEST_ATTRIBUTE: usize = 64 << 10;
 
 /// A regular file, whose contents are read once the walk has found nothing to refuse.
 struct Unread {
@@ -36,13 +34,12 @@ struct Walk {
     /// By device and inode.
     files: BTreeMap<(u64, u64), Unread>,
     folders: Vec<(PathBuf, String)>,
-    names: Vec<u8>,
 }
 
 impl Machine {
     pub(super) fn read_folder(&mut self, root: &Path, blobs: &BlobStore) -> Result<(), ImageError> {
         let folders = vec![(root.to_owned(), "/".to_owned())];
-        let mut walk = Walk { folders, names: vec![0; LONGEST_ATTRIBUTE], ..Walk::default() };
+        let mut walk = Walk { folders, ..Walk::default() };
         while let Some((host, path)) = walk.folders.pop() {
             let Some(children) = self.unless_unreadable(&path, fs::read_dir(&host))? else { continue };
             for child in children {
@@ -105,12 +102,7 @@ impl Machine {
             content: CopiedContent::Directory,
             is_from_image: true,
         };
-        let length = llistxattr(&host, &mut walk.names[..]).unwrap_or(0);
-        for name in walk.names[..length].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
-            let mut value = vec![0; if name == ACL { LONGEST_ATTRIBUTE } else { 0 }];
-            let length = lgetxattr(&host, name, &mut value[..]).unwrap_or(0).min(value.len());
-            self.omit_attribute(&path, name, &value[..length], &mut file.mode);
-        }
+        attributes::drop_all(&host, &mut file.mode).into_iter().for_each(|it| self.omit(it, &path));
         if kind.is_dir() {
             walk.folders.push((host, path));
             self.layers.add(Addition::File(file))?;

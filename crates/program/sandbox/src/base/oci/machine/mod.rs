@@ -1,7 +1,6 @@
 //! A machine's root folder, or a tar of it, as an image. Whatever the service will not have is named.
 
 mod archive;
-mod attributes;
 mod folder;
 
 use std::collections::{BTreeMap, BTreeSet};
