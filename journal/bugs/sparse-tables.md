@@ -13,6 +13,7 @@ Area: The kernel and memory
   - The page tables that processes fill in wide mappings had no bound: 2 MB for each GB in each. They are counted from the fault logs, and past the limit and 256 MB the fullest process loses its mappings.
 - **Tests.** `costs::the_tables_of_sparse_pages_*` and `costs::workers_have_small_tables_*`, in `image`; the sandbox's `multiplying::forks_end_*` and `multiplying::the_page_tables_*`.
 - **Runs.** With 80,000 lone pages, or 312 MB, a backup has 469 MB of heap and page tables beside them. The server fills its 400 MB, with a longest wait of 0.3 s.
-- **Cost.** A patched page touches one more line of the cache, which is fetched ahead.
+  300 workers on a heap of 400 MB added 243 MB to the program, 618 MB to each backup, and 876 MB to the primary with its host processes.
+- **Cost.** A patched page touches one more line of the cache, which is fetched ahead. In three alternating runs of the example `costs` on a loaded machine, shipping a page took 1.6 µs, against 1.5 to 1.6 before. Cutting and applying did not differ.
 - **Not chosen.** Adding the tables to the pages. The same server would then have been killed at 73% of its limit, and every forking server would have had less room than before.
   Giving sparse granules no home would save their page tables, but a heap's first pages would then lie apart from the rest, and each mapping would have to copy them.

@@ -211,6 +211,8 @@ static int tables[256], table_count;
 static void open_tables(void) {
     glob_t found;
     CHECK(glob("/{proc/{self/,net/,sysvipc/,},sys/fs/cgroup/}[a-z]*", GLOB_BRACE, 0, &found) == 0);
+    /* Only the last few keep their text. */
+    CHECK(glob("/proc/{self/*maps,net/tcp,net/unix,locks,sysvipc/msg}", GLOB_BRACE | GLOB_APPEND, 0, &found) == 0);
     for (char **each = found.gl_pathv; *each; each++) {
         int table = open(*each, O_RDONLY);
         if (table >= 0 && read(table, name, 1) == 1 && !strstr(*each, "/exe")) tables[table_count++] = table;
