@@ -92,6 +92,8 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`cp` out of a service without a majority gave old files, and succeeded](copy-without-a-majority.md)
 - [A canary that had crashed passed a release that exits with 0](crashed-canary-passes.md)
 - [A daemon that `exec` had started again was ended while it served](daemon-started-by-exec.md)
+- [A damaged archive hid a sound second one](damaged-archive-hides-another.md)
+- [With two of five machines lost, the history had gaps](dead-backups-delay-points.md)
 - [A hung program was never restarted while a thread retried a dead address](dead-peer-shields-a-hang.md)
 - [`rm` from a machine whose clock was ahead gave no grace](deadlines-by-another-clock.md)
 - [After a large `rm`, a node followed no assignment for minutes](deaf-after-rm.md)
@@ -100,6 +102,8 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A drain broke off a copy out of a service](drain-ends-a-copy.md)
 - [A drain ended an export](drain-ends-an-export.md)
 - [`cp` and `update --copy` failed if two nodes were drained during the upload](drains-end-an-upload.md)
+- [A drill got the live service's address](drill-takes-the-address.md)
+- [An emptied etcd stopped all points, and nothing was called behind](emptied-etcd-stops-points.md)
 - [`maintain --done` never returned for a node with no replica](empty-node-is-never-done.md)
 - [A wiped or restored etcd cut services off, deleted their copies and gave their addresses away](etcd-behind-the-fleet.md)
 - [An etcd that was full once stopped all repairs for good](etcd-full-once.md)
@@ -124,11 +128,16 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A hung canary passed after a failover](hung-canary.md)
 - [A new image took the place of the operator's own settings](image-drops-own-settings.md)
 - [A `run` or `import` whose first node failed never finished](import-cut-short.md)
+- [`import --secret` was accepted and ignored](import-ignores-secret.md)
+- [During an upgrade, `import` took options that older nodes dropped](import-skips-the-upgrade-guard.md)
 - [`reclaim --keep` said "is kept", and then deleted the service](keep-finishes-a-removal.md)
 - [`backup --keep` deleted the only good backups](keep-prunes-the-good-backups.md)
 - [A rollout killed every program before it had saved, and succeeded](killed-stop-succeeds.md)
 - [What an `exec` had left running kept a dead service `protected`](leftover-of-an-exec.md)
 - [A long `--connect-to` ended replicas, and made writes that etcd refused](long-connect-to.md)
+- [With `--epoch 3s` a service got next to no points](long-epochs-get-no-points.md)
+- [Exports, imports and restores lost data, warned, and succeeded](losses-with-a-warning.md)
+- [A lost operator's machine blocked all later takeovers and restores](lost-reader-holds-a-turn.md)
 - [For seconds after etcd was wiped, a service passed for removed](lost-service-passes-for-removed.md)
 - [After `--memory` was lowered, no replica could load its store](lowered-memory-limit.md)
 - [The guide's reboot, run as a script, took two nodes down at once](maintenance-done-too-soon.md)
@@ -136,6 +145,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Images were misread, and ordinary ones refused](misread-images.md)
 - [The guide to moving in could start a service on old data](moving-in-serves-old-data.md)
 - [After a lost etcd, `apply` started a second service of the same name](name-of-an-unheard-service.md)
+- [New files stopped a standby's points for a round trip each](new-files-stop-points.md)
 - [`update --no-patching` left the patches](no-patching-restarts-nothing.md)
 - [Python ran old code after `cp`, and after a file had come back](old-code-after-a-copy.md)
 - [A `start` just after a failover was given the old exit](old-exit-after-a-start.md)
@@ -147,6 +157,8 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An outage made a rollout restart the sound services](outage-undoes-a-rollout.md)
 - [A port of `exec` had a program restarted, and checks' processes piled up](outsiders-in-health.md)
 - [`cp` parted hard links, and joining them had an update refused](parted-hard-links.md)
+- [One paused backup stopped points for 60 s](paused-backup-stops-points.md)
+- [For up to an hour, points lacked the tables beside a program's log](points-lack-tables.md)
 - [`update` could not mend a program that had never started](program-that-never-started.md)
 - [`reclaim` refused a service whose first recovery had been called off](reclaim-after-a-second-recovery.md)
 - [After `reclaim`, a repeated rollout went past its failed canary](reclaim-forgets-a-canary.md)
@@ -155,9 +167,11 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After a recovery, an `apply` that promised no restart ended the program](recovery-owes-an-update.md)
 - [A command that waited through a recovery said that its service had been removed](recovery-taken-for-a-removal.md)
 - [`etcd --rejoin` did nothing once the unit had tried to start](rejoin-after-a-refused-start.md)
+- [`--at 70s` gave a state of 25 s ago](relative-time-on-two-clocks.md)
 - [A reload replaced tables, code and files that were being written](reload-guesses-files.md)
 - [A reload killed Redis, which has a thread that blocks all signals](reload-signal-kills-threads.md)
 - [`rm` cut a program's last work short if its service held or failed over](removal-by-the-clock.md)
+- [`rm` and `run` beside a takeover had both sites answer](removal-during-a-takeover.md)
 - [`rm` said "is removed" of a service that etcd had only lost](removal-without-a-tombstone.md)
 - [Commands went to a removed service that had the same name](removed-namesake.md)
 - [Expired certificates could not be renewed one daemon at a time](renewal-after-expiry.md)
@@ -169,9 +183,11 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`restart` killed a daemon that `exec` had started again, with no signal](restarted-daemon-is-killed.md)
 - [`restore` was refused for an address that two backups had, or that `reclaim` had left without a network](restore-and-addresses.md)
 - [`restore --accept-loss` over a service with another address left all its clients hanging](restore-at-another-address.md)
+- [A plain `restore` started a service that the standby had taken](restore-forgets-a-takeover.md)
 - [`restore --refresh-system` lost moved files, and mixed two trees](restore-mixes-trees.md)
 - [After etcd was restored, a service was "being restored" for good](restore-that-never-ends.md)
 - [`restore --refresh-system` turned a link away from the program's data](restore-turns-a-link.md)
+- [A rewind took a serving service down while its standby was out of reach](restore-waits-for-standby.md)
 - [Beside a dead machine, a restore took effect and then reported failure](restore-waits-for-the-dead.md)
 - [A stop after a power cut could take a finished command for one under way](revision-before-a-primary.md)
 - [Repeated and interrupted rollouts got past their failed canaries](rollout-guessed-its-progress.md)
@@ -180,12 +196,16 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A stop killed a server whose start script ran in the background](script-in-the-background.md)
 - [A secret stayed behind when a link moved](secret-behind-a-link.md)
 - [A stop killed a server behind a start script, with no grace](server-behind-a-script.md)
+- [A shared folder passed as whole without a cluster's last backup, and twins pruned each other](shared-backup-folder.md)
 - [`update --replicas` waited in silence](silent-resizing.md)
+- [`site rm` deleted the only copies of a lost site's services](site-rm-deletes-copies.md)
 - [`rebuild_rate = 150` was 150 bytes a second](size-without-a-unit.md)
 - [Daemons never got through to a slow etcd](slow-etcd-handshakes.md)
 - [Two empty members of etcd and an old one keep different records](split-etcd.md)
+- [`backup --keep` deleted the last good backup after `stop --staged`](staged-backups-prune.md)
 - [`cp` and `export` of a holding service took an old copy](stale-copy-out.md)
 - [After an old release had finished a stop, a crash was never restarted](stale-stop.md)
+- [A standby that lost its etcd forgot a takeover](standby-forgets-a-takeover.md)
 - [A starved primary stays while its backups' cores are never idle](starved-primary-stays.md)
 - [Sound programs were restarted for the time in which they waited for a core](starved-programs-restarted.md)
 - [`status` said that a service held, when only the operator could not reach its primary](status-of-an-unseen-primary.md)
@@ -320,6 +340,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After a rally had come to nothing, the next was two seconds late](slow-second-rally.md)
 - [`recover` refused the only copy that was left, as not whole](spoiled-last-copy.md)
 - [An order to recover that had failed struck later, and overwrote better copies](stale-order-to-recover.md)
+- [Nodes that had never heard of a standby could serve beside its takeover](standby-given-up-unheard.md)
 - [SIGTERM to two nodes cost a service in memory its connections](stopped-together.md)
 - [Distant backups could not depose a primary that was suspected, and still talked](talking-primary-is-kept.md)
 - [An old disk beside an empty or old one forked the history, though there was proof](two-bad-disks.md)
@@ -447,6 +468,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An earlier connection's last ACK took another machine's route](stolen-route.md)
 - [`TCP_USER_TIMEOUT` did not drop a peer that never reads](stuck-reader-outlasts-user-timeout.md)
 - [Clients that don't read shrink every send buffer](stuck-readers.md)
+- [A takeover never reset a client that only listened](takeover-leaves-listeners.md)
 - [A thawed gateway's requests cost another gateway's last request](thaw-ahead-of-a-last-request.md)
 - [A machine with a client's address got its bytes, and ended its connection](twin-ends-a-connection.md)
 - [Two machines with one address got each other's datagrams](twin-gets-datagrams.md)

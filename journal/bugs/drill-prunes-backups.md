@@ -39,6 +39,6 @@ Never pruning any of them was simpler, but leaves `--keep` times the fleet's siz
 
 **Cost.** About 360 lines more with unit tests, and no time constant. `restore` now reads each listed backup's small file. A restore into a new cluster needs one more option.
 
-**Left.** The file `latest` has one time for each name. So a copy of a shared folder that lacks one cluster's last backup passes as whole, if the other's is later.
+[Two more faults of shared folders](shared-backup-folder.md) were mended later.
 
 **Tests.** `life::restores::a_drill_in_a_second_cluster_neither_prunes_nor_replaces_the_backups_of_the_first`, and the unit tests in `lineage.rs` and `retention.rs`.

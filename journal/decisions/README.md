@@ -132,6 +132,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [Timing what clients feel](what-clients-feel.md)
 - [What deletes a program's files](what-deletes-files.md)
 - [What ends a program](what-ends-a-program.md)
+- [Who else has a name or an address](who-else-has-it.md)
 
 ## Running a program
 

@@ -151,7 +151,9 @@ impl Round<'_> {
                 Time::from(saved)
             );
         }
-        self.arguments.keep.map_or(Ok(()), |keep| self.prune(name, saved, keep.get()))?;
+        if let Some(keep) = self.arguments.keep {
+            self.prune(name, saved, keep.get()).await?;
+        }
         if let Err(error) =
             self.cluster.note_backup(name, LastBackup { time, every: self.arguments.every }).await
         {
@@ -161,9 +163,12 @@ impl Round<'_> {
     }
 
     /// One that can't be read may be anyone's, and stays.
-    fn prune(&self, name: ServiceName, saved: SystemTime, keep: usize) -> Result<()> {
+    async fn prune(&self, name: ServiceName, saved: SystemTime, keep: usize) -> Result<()> {
         let all = lineage::readable(&self.vault, name)?;
-        superfluous(all, self.cluster.id(), saved, keep)
+        let ids = Vec::from_iter(BTreeSet::from_iter(all.iter().map(|(_, it)| it.id)));
+        // Without that word fewer go.
+        let removed = self.cluster.removed_among(&ids).await.unwrap_or_default();
+        superfluous(all, (self.cluster.id(), &removed), saved, keep)
             .into_iter()
             .try_for_each(|time| self.vault.forget(name, time))
     }

@@ -33,8 +33,9 @@ pub struct Choice<'a> {
 impl Choice<'_> {
     pub async fn among(&self, names: Vec<ServiceName>, cluster: &Cluster) -> Result<Chosen> {
         let (vault, mut chosen) = (self.vault, Chosen::new());
-        vault.require_latest(|name, time| {
-            (self.is_all || names.contains(&name)) && self.is_early_enough(time.into())
+        vault.require_latest(|name, cluster, time| {
+            let is_asked_for = self.of.zip(cluster).is_none_or(|(of, cluster)| of.to_string() == cluster);
+            (self.is_all || names.contains(&name)) && is_asked_for && self.is_early_enough(time.into())
         })?;
         let read = |name| Ok((name, lineage::readable(vault, name)?));
         let mut histories = names.into_iter().map(read).collect::<Result<_>>()?;
@@ -61,9 +62,11 @@ impl Choice<'_> {
     /// A site that shares the folder with a lost one still answers, and must not go back.
     fn require_one_site(&self, chosen: &Chosen) -> Result<()> {
         let clusters = BTreeSet::from_iter(chosen.values().filter_map(|(_, it)| it.cluster));
-        let labels = Vec::from_iter(clusters.into_iter().map(|it| label(Some(it), Some(self.own))));
+        // --site-is-off speaks of one site.
+        let clusters = clusters.into_iter().filter(|it| self.is_all || *it != self.own);
+        let labels = Vec::from_iter(clusters.map(|it| label(Some(it), Some(self.own))));
         ensure!(
-            !self.is_all || labels.len() <= 1,
+            labels.len() <= 1,
             "nothing is restored, since {} has the services of the clusters {}: choose one with --cluster. --list shows all",
             self.folder.display(),
             labels.join(" and ")

@@ -27,6 +27,11 @@ pub struct Setup {
     pub data: PathBuf,
 }
 
+pub fn allow_most_files() -> Result<()> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?)
+}
+
 impl DaemonOptions {
     /// Reads a daemon's home, and makes this process fit to be that daemon.
     pub fn set_up(self, home: &Home, role: Role) -> Result<Setup> {
@@ -43,8 +48,7 @@ impl DaemonOptions {
         };
         create_private_folder(&data)?;
 
-        let most_files = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
+        allow_most_files()?;
         start_logging();
         Ok(Setup { cluster, credentials, machine, data })
     }

@@ -8,16 +8,17 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use control::client::{Cluster, Import, Source};
+use control::client::{Cluster, Import, OpenSnapshot, Source};
 use control::fleet::Scope;
 use control::home::Home;
 use image::{BlobStore, bundle};
+use state::StateVersion;
 use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
 use crate::run::say_if_staged;
-use crate::system_files::{settle_import, warn_of_lost_files};
+use crate::system_files::{OtherSystem, settle_import, warn_of_lost_files};
 
 const TRIES: usize = 3;
 
@@ -50,11 +51,8 @@ pub struct ImportArguments {
     /// The service's address, in the cluster's service network or an added one [default: the next that is free]
     #[arg(long, value_name = "IPV4")]
     address: Option<Ipv4Addr>,
-    /// Go on with the system files that this cluster's machines have now, but for those that the program has opened
-    // Lets a service go on where its system files are missing. Off because the program may then mix old and
-    // new libraries. Turn it on if the command is refused for such a file. See journal/decisions/one-tree.md.
-    #[arg(long)]
-    refresh_system: bool,
+    #[command(flatten)]
+    system: OtherSystem,
     #[command(flatten)]
     policies: crate::run::Policies,
 }
@@ -121,17 +119,20 @@ async fn write_whole(cluster: &Cluster, name: ServiceName, mut file: &File) -> R
 
 pub fn import(
     home: &Home,
-    ImportArguments { name, file, address, refresh_system, policies }: ImportArguments,
+    ImportArguments { name, file, address, system, policies }: ImportArguments,
 ) -> Result<()> {
+    ensure!(
+        policies.secret.is_empty(),
+        "an import goes on with the files of its export, and so with its secrets: import it without --secret, and then \
+         give that to `understudy update {name}`"
+    );
     let (blobs, _folder) = scratch_blobs()?;
     let refusal = || format!("can't import {}", file.display());
     let mut import =
         File::open(&file).map_err(Into::into).and_then(|it| open(name, it, &blobs)).with_context(refusal)?;
     policies.apply_to(&mut import.header.spec)?;
     (import.address, import.reserve) = (address, policies.reserve.unwrap_or(0));
-    with_cluster(home, async |cluster| {
-        start(cluster, import, refresh_system, &blobs).await.with_context(refusal)
-    })
+    with_cluster(home, async |cluster| start(cluster, import, system, &blobs).await.with_context(refusal))
 }
 
 /// Checks an export, whose base files go into `blobs`.
@@ -143,23 +144,30 @@ pub fn open(name: ServiceName, export: File, blobs: &BlobStore) -> Result<Import
         file.seek(SeekFrom::Start(start))?;
         Ok(Box::new(file.take(length)))
     });
-    Ok(Import { name, address: None, reserve: 0, header, snapshot, length, restoration: None })
+    Ok(import_of(name, header, snapshot, length))
+}
+
+/// It is to be a new service, until the caller says otherwise.
+pub fn import_of(name: ServiceName, header: bundle::Header, snapshot: OpenSnapshot, length: u64) -> Import {
+    let (address, original, restoration) = (None, None, None);
+    let has_claimed_files = header.state_version >= StateVersion(4);
+    Import { name, address, original, reserve: 0, header, snapshot, length, has_claimed_files, restoration }
 }
 
 /// Makes a new service of it, and says so.
 pub async fn start(
     cluster: &Cluster,
     mut import: Import,
-    refresh_system: bool,
+    system: OtherSystem,
     blobs: &BlobStore,
 ) -> Result<()> {
     let name = import.name;
     let (fleet, mut outcome) = (cluster.fleet(Scope::Service(name)).await?, None);
     import.require_fit_for(&fleet)?;
-    settle_import(cluster, &fleet, &mut import.header, refresh_system.then(Instant::now), blobs).await?;
+    settle_import(cluster, &fleet, &mut import, (system, Instant::now()), blobs).await?;
     cluster.import(&[import], blobs, |(_, status)| outcome = Some(status)).await?;
     let status = outcome.context("nothing was started")??;
-    if refresh_system {
+    if system.refresh_system {
         warn_of_lost_files(cluster, name).await;
     }
     say!(

@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use control::client::{Cluster, Survey};
 use control::home::Home;
-use control::time::Time;
+use control::time::{Time, When};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::Serialize;
@@ -66,13 +66,22 @@ pub fn enter_its_network(home: &Home) -> Result<()> {
 }
 
 /// A duration is so long ago, and a time without a zone is in UTC.
+pub fn parse_when(text: &str) -> Result<When, &'static str> {
+    let time = || {
+        let zoned = chrono::DateTime::parse_from_rfc3339(text).map(SystemTime::from).ok();
+        zoned
+            .or_else(|| humantime::parse_rfc3339_weak(text).ok())
+            .map(Time::from)
+            .filter(|it| *it <= Time::LAST)
+    };
+    let when = humantime::parse_duration(text).map(|age| When::Ago(age, Instant::now())).ok();
+    when.or_else(|| time().map(When::At))
+        .ok_or("give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
+}
+
+/// By this machine's clock.
 pub fn parse_time(text: &str) -> Result<Time, &'static str> {
-    let ago = |age| SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
-    let time = (humantime::parse_duration(text).map(ago).ok())
-        .or_else(|| chrono::DateTime::parse_from_rfc3339(text).map(Into::into).ok())
-        .or_else(|| humantime::parse_rfc3339_weak(text).ok());
-    let time = time.map(Time::from).filter(|it| *it <= Time::LAST);
-    time.ok_or("give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
+    parse_when(text).map(|it| it.by_clock(Time::now()))
 }
 
 pub fn warn_if_partial(survey: &Survey) {

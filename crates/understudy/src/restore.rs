@@ -1,6 +1,7 @@
 //! `understudy restore`
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,7 +9,7 @@ use control::api::{LastBackup, Restoration};
 use control::client::{Cluster, Import, Origin, POLL, Particulars};
 use control::fleet::{Fleet, Scope};
 use control::home::{ClusterId, Home};
-use control::time::Time;
+use control::time::{Time, When};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
@@ -22,11 +23,11 @@ use wire::{Role, ServiceName};
 use crate::backup::{Services, fail_for};
 use crate::choosing::{Choice, Chosen, label, unreadable};
 use crate::lineage::{self, Listed};
-use crate::operator::{parse_time, print_json, print_table, with_cluster, with_view};
+use crate::operator::{parse_when, print_json, print_table, with_cluster, with_view};
 use crate::program::scratch_blobs;
 use crate::rewind;
 use crate::run::say_if_staged;
-use crate::system_files::{settle_import, warn_of_lost_files};
+use crate::system_files::{OtherSystem, settle_import, warn_of_lost_files};
 
 const CHECKS_AT_ONCE: usize = 8;
 /// The clients of each wait until its backup has been uploaded.
@@ -64,11 +65,14 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", requires = "from")]
     key: Option<PathBuf>,
     /// Take the last point or backup at or before this time, such as 2030-01-31T12:00:00Z, or 2h for so long ago [default: the latest]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    at: Option<Time>,
+    #[arg(long, value_name = "TIME", value_parser = parse_when)]
+    at: Option<When>,
     /// Make a copy with this name and a new address, which can connect to nothing. The service itself is left alone
     #[arg(long = "as", value_name = "NAME", conflicts_with_all = ["all", "accept_loss", "site_is_off"])]
     copy: Option<ServiceName>,
+    /// The copy's address [default: one that is free]
+    #[arg(long, value_name = "IPV4", requires = "copy")]
+    address: Option<Ipv4Addr>,
     /// Take only the backups that this cluster has made. --list shows each one's, if several share the folder
     #[arg(long, value_name = "ID", requires = "from")]
     cluster: Option<ClusterId>,
@@ -77,16 +81,18 @@ pub struct Arguments {
     // it on once you have. See journal/bugs/drill-prunes-backups.md.
     #[arg(long)]
     site_is_off: bool,
+    /// Go on without the services' standby. If this cluster has not heard from that site, say so only if it has not taken them over
+    // Brings services back beside a standby that is gone. Off because both sites would answer after a takeover that
+    // this cluster has forgotten. Turn it on once you are sure. See journal/bugs/restore-forgets-a-takeover.md.
+    #[arg(long, value_name = "none", value_parser = ["none"], hide_possible_values = true, conflicts_with_all = ["copy", "list"])]
+    standby: Option<String>,
     /// Replace services that exist. All that they have answered since their backups is forgotten, and connections are reset
     // Goes back in place, with no moment at which the name or address is free. Off because it gives up answers. Turn it
     // on if the present state is spoiled or lost. See journal/decisions/backups.md.
     #[arg(long)]
     accept_loss: bool,
-    /// Go on with the system files that this cluster's machines have now, but for those that a program has opened
-    // Lets a service go on where its system files are missing. Off because the program may then mix old and
-    // new libraries. Turn it on if the command is refused for such a file. See journal/decisions/one-tree.md.
-    #[arg(long)]
-    refresh_system: bool,
+    #[command(flatten)]
+    system: OtherSystem,
     /// Print the spans that the archive has, or the time of each backup, and change nothing
     #[arg(long, conflicts_with_all = ["at", "copy", "cluster", "site_is_off", "accept_loss", "refresh_system"])]
     list: bool,
@@ -103,26 +109,52 @@ pub enum Source {
 
 impl Source {
     pub fn of_archive(points: rewind::Points) -> (Chosen, Self) {
-        let chosen = points.iter().map(|(name, it)| (*name, (it.time.into(), it.particulars.clone())));
+        let chosen =
+            points.iter().map(|(name, all)| (*name, (all[0].time.into(), all[0].particulars.clone())));
         (chosen.collect(), Self::Archive(points))
     }
 
-    /// Reads and checks all of one. It is to be a new service, until the caller says otherwise.
+    /// Reads and checks all of one, and says which that was. It is to be a new service, until the caller says otherwise.
     async fn fetch(
         &self,
         cluster: &Cluster,
         name: ServiceName,
         time: Time,
         blobs: &BlobStore,
-    ) -> Result<Import> {
+    ) -> Result<(Import, Time, Particulars)> {
         let (vault, blobs) = match self {
-            Self::Archive(points) => return rewind::fetch(cluster, name, &points[&name], blobs).await,
+            Self::Archive(points) => {
+                let (import, point) = rewind::fetch(cluster, name, &points[&name], blobs).await?;
+                let import = Import { has_claimed_files: point.particulars.is_as_export, ..import };
+                return Ok((import, point.time, point.particulars.clone()));
+            }
             Self::Backups(vault) => (vault.clone(), blobs.clone()),
         };
         let checked = spawn_blocking(move || vault.check::<Particulars>(name, time.into(), &blobs)).await?;
-        let (_, header, snapshot) = checked.with_context(|| unreadable(name, time))?;
+        let (particulars, header, snapshot) = checked.with_context(|| unreadable(name, time))?;
         let (length, snapshot) = (snapshot.length, Box::new(move || Ok(snapshot.read())));
-        Ok(Import { name, address: None, reserve: 0, header, length, snapshot, restoration: None })
+        Ok((crate::export::import_of(name, header, snapshot, length), time, particulars))
+    }
+
+    /// The site that could take a service over when it was last saved. It may have got that after the state that was `chosen`.
+    async fn last_bond(
+        &self,
+        cluster: &Cluster,
+        fleet: &Fleet,
+        name: ServiceName,
+        chosen: &Particulars,
+    ) -> Result<Option<SiteName>> {
+        Ok(match self {
+            Self::Backups(vault) => {
+                let last =
+                    lineage::readable(vault, name)?.into_iter().rfind(|(_, it)| it.cluster == chosen.cluster);
+                last.and_then(|(_, it)| it.bond)
+            }
+            Self::Archive(_) => {
+                let last = cluster.choose_points(fleet, None, name, None).await;
+                last.ok().and_then(|points| points[0].particulars.bond)
+            }
+        })
     }
 }
 
@@ -150,7 +182,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
         let (chosen, source) = match vault.zip(from.as_deref()) {
             Some((vault, folder)) => {
-                let (is_all, own) = (services.all, cluster.id());
+                let (is_all, own, at) = (services.all, cluster.id(), at.map(|it| it.by_clock(Time::now())));
                 let choice = Choice { vault: &vault, folder, at, of, is_all, site_is_off, own };
                 (choice.among(names, cluster).await?, Source::Backups(vault))
             }
@@ -160,9 +192,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             }
         };
         match arguments.copy {
-            Some(copy) => {
-                start_copy(cluster, (&source, chosen), copy, arguments.refresh_system, &blobs).await
-            }
+            Some(copy) => start_copy(cluster, (&source, chosen), copy, &arguments, &blobs).await,
             None => restore(cluster, (&source, chosen), &arguments, &blobs).await,
         }
     })
@@ -178,18 +208,20 @@ async fn start_copy(
     cluster: &Cluster,
     (source, mut chosen): (&Source, Chosen),
     copy: ServiceName,
-    refresh_system: bool,
+    &Arguments { address, system, .. }: &Arguments,
     blobs: &BlobStore,
 ) -> Result<()> {
     let (name, (time, _)) = chosen.pop_first().context("there is nothing to restore")?;
     let is_taken = cluster.fleet(Scope::Service(copy)).await?.service_named(copy).is_some();
     ensure!(!is_taken, "{copy} exists: give --as another name");
-    let mut import = Import { name: copy, ..source.fetch(cluster, name, time.into(), blobs).await? };
+    let (fetched, time, particulars) = source.fetch(cluster, name, time.into(), blobs).await?;
+    let original = (particulars.cluster != Some(cluster.id())).then_some(particulars.address);
+    let mut import = Import { name: copy, address, original, ..fetched };
     let spec = &mut import.header.spec;
     (spec.connect_to, spec.labels, spec.archive, spec.standby) =
         (vec!["none".parse().expect("it is one")], Labels::default(), None, None);
-    crate::export::start(cluster, import, refresh_system, blobs).await?;
-    say!("It is {name} as of {}, and can connect to nothing.", Time::from(time));
+    crate::export::start(cluster, import, system, blobs).await?;
+    say!("It is {name} as of {time}, and can connect to nothing.");
     Ok(())
 }
 
@@ -200,22 +232,26 @@ async fn restore(
     blobs: &BlobStore,
 ) -> Result<()> {
     let prepared = prepare(cluster, source, chosen, arguments, blobs).await;
-    let (imports, networks) = prepared.context("nothing is restored")?;
+    let (imports, networks, given_up) = prepared.context("nothing is restored")?;
     for network in networks {
         cluster.add_network(network).await?;
         say!("services may have addresses in {network}");
     }
-    start(cluster, imports, (matches!(source, Source::Backups(_)), arguments.refresh_system), blobs).await
+    cluster.try_import(&imports).await.context("nothing is restored")?;
+    for (name, site) in given_up {
+        tell!("note: {name} goes on without --standby {site}, since this cluster has no such site");
+    }
+    start(cluster, imports, (matches!(source, Source::Backups(_)), arguments.system), blobs).await
 }
 
 /// Says what has become of each.
 pub async fn start(
     cluster: &Cluster,
     imports: Vec<Import>,
-    (are_backups, refresh_system): (bool, bool),
+    (are_backups, system): (bool, OtherSystem),
     blobs: &BlobStore,
 ) -> Result<()> {
-    let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| refresh_system));
+    let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| system.refresh_system));
     let started = start_in_batches(cluster, imports, are_backups, blobs).await;
     stream::iter(refreshed)
         .for_each_concurrent(CHECKS_AT_ONCE, |name| warn_of_lost_files(cluster, name))
@@ -242,14 +278,14 @@ fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>, json: bool) -> Resu
     }
 }
 
-/// Refuses all that can be known to be wrong. Also gives the networks that the cluster lacks.
+/// Refuses all that can be known to be wrong. Also gives the networks and the standbys that the cluster lacks.
 async fn prepare(
     cluster: &Cluster,
     source: &Source,
     mut chosen: Chosen,
     arguments: &Arguments,
     blobs: &BlobStore,
-) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>)> {
+) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>, Vec<(ServiceName, SiteName)>)> {
     let fleet = settled_fleet(cluster, |name| chosen.contains_key(&name)).await?;
     if !arguments.accept_loss {
         require_no_loss(&fleet, &mut chosen)?;
@@ -257,14 +293,20 @@ async fn prepare(
     if !arguments.site_is_off {
         require_own(&chosen, cluster.id())?;
     }
-    let (mut imports, networks) =
-        check(cluster, &fleet, (source, &chosen), arguments.refresh_system, blobs).await?;
-    for Import { name, header, .. } in &mut imports {
-        if let Some(site) = header.spec.standby.take_if(|site| !fleet.sites.contains_key(site)) {
-            tell!("note: {name} goes on without --standby {site}, since this cluster has no such site");
+    let (mut imports, networks) = check(cluster, &fleet, (source, &chosen), arguments.system, blobs).await?;
+    let mut given_up = Vec::new();
+    for Import { name, header, restoration, .. } in &mut imports {
+        let (standby, (_, particulars)) = (&mut header.spec.standby, &chosen[name]);
+        if arguments.standby.is_some() {
+            *standby = None;
+            continue;
         }
+        let bonds =
+            [*standby, particulars.bond, source.last_bond(cluster, &fleet, *name, particulars).await?];
+        restoration.as_mut().expect("it is a restore").standbys = bonds.into_iter().flatten().collect();
+        given_up.extend(standby.take_if(|site| !fleet.sites.contains_key(site)).map(|site| (*name, site)));
     }
-    Ok((imports, networks))
+    Ok((imports, networks, given_up))
 }
 
 /// Reads all of each state, and fails unless this cluster's nodes could go on from it.
@@ -272,16 +314,19 @@ pub async fn check(
     cluster: &Cluster,
     fleet: &Fleet,
     (source, chosen): (&Source, &Chosen),
-    refresh_system: bool,
+    system: OtherSystem,
     blobs: &BlobStore,
 ) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>)> {
+    // Each point stays open in a temporary file.
+    crate::daemon::allow_most_files()?;
     let known = cluster.networks().await?;
-    let check = async |(&name, (time, particulars)): (&ServiceName, &Listed)| {
-        let Particulars { address, network, reserve, asked_cpu, is_stopped, .. } = particulars.clone();
-        let (backup, over) = (Time::from(*time), fleet.service_named(name).map(|it| it.id));
-        let fetched = source.fetch(cluster, name, backup, blobs).await?;
+    let check = async |(&name, (time, _)): (&ServiceName, &Listed)| {
+        let (fetched, backup, particulars) = source.fetch(cluster, name, (*time).into(), blobs).await?;
+        let Particulars { address, network, reserve, asked_cpu, is_stopped, .. } = particulars;
+        let (over, takeover, standbys) = (fleet.service_named(name).map(|it| it.id), None, BTreeSet::new());
         let seen_cpu = fetched.header.spec.program.cpu_features.clone();
-        let restoration = Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped, takeover: None });
+        let restoration =
+            Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped, takeover, standbys });
         let import = Import { address: Some(address), reserve, restoration, ..fetched };
         anyhow::Ok((import, network.filter(|_| !known.iter().any(|it| it.network.contains(&address)))))
     };
@@ -292,10 +337,8 @@ pub async fn check(
     let (began, mut found) = (std::time::Instant::now(), BTreeSet::new());
     for import in &mut imports {
         import.require_fit_for(fleet).context(import.name)?;
-        if refresh_system || found.insert(import.header.tree) {
-            let settled =
-                settle_import(cluster, fleet, &mut import.header, refresh_system.then_some(began), blobs);
-            settled.await.context(import.name)?;
+        if system.refresh_system || found.insert(import.header.tree) {
+            settle_import(cluster, fleet, import, (system, began), blobs).await.context(import.name)?;
         }
     }
     // Backups of different times may have a network in different sizes.

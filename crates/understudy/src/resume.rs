@@ -1,12 +1,14 @@
 //! `understudy resume`
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
 use control::fleet::Scope;
 use control::home::Home;
 use futures::{StreamExt, stream};
 use wire::ServiceName;
 
-use crate::operator::with_cluster;
+use crate::operator::{cell, with_cluster};
 
 const RESUMED_AT_ONCE: usize = 64;
 
@@ -44,11 +46,21 @@ pub fn main(home: &Home, Arguments { names, all, site_is_off }: Arguments) -> Re
                 say!("no service waits for its standby");
             }
         }
-        ensure!(
-            site_is_off || services.is_empty(),
-            "nothing is resumed, since the standby may have taken over, and both sites would then answer: make sure \
-             that it has not, and add --site-is-off"
+        let mut by_site = BTreeMap::<_, Vec<_>>::new();
+        services.iter().for_each(|it| by_site.entry(cell(it.bond())).or_default().push(it.name));
+        let waits = Vec::from_iter(
+            by_site.iter().map(|(site, names)| format!("{site} may have taken over {}", cell(names))),
         );
+        ensure!(
+            waits.len() <= 1,
+            "nothing is resumed, since --site-is-off speaks of one site, and {}: name the services of one",
+            waits.join(", and ")
+        );
+        if let Some(wait) = waits.first().filter(|_| !site_is_off) {
+            bail!(
+                "nothing is resumed, since {wait}, and both sites would then answer: make sure that it has not, and add --site-is-off"
+            );
+        }
         let resume = async |it| cluster.resume(fleet, it).await.map(|()| say!("{} is resumed", it.name));
         let outcomes: Vec<_> = stream::iter(services).map(resume).buffered(RESUMED_AT_ONCE).collect().await;
         let failures = Vec::from_iter(outcomes.into_iter().filter_map(|it| Some(it.err()?.to_string())));

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use control::client::Particulars;
 use control::home::ClusterId;
 use control::time::Time;
+use wire::ServiceId;
 
 use crate::lineage::{Listed, is_same_service};
 
@@ -14,9 +15,12 @@ const MOST_FAILED_RUNS: usize = 8;
 /// Of the backups under one name, those that can go now that the one of `saved` is there. Only those that are known to be
 /// of `cluster` count, and a namesake's are another service's. The last that has the program running is the only way back to
 /// its memory.
+///
+/// Two sites with one authority pass for one cluster. So the service that a restore has gone on from counts only if it is
+/// among those that this site has `removed`.
 pub fn superfluous(
     mut all: Vec<Listed>,
-    cluster: ClusterId,
+    (cluster, removed): (ClusterId, &[ServiceId]),
     saved: SystemTime,
     keep: usize,
 ) -> Vec<SystemTime> {
@@ -24,7 +28,7 @@ pub fn superfluous(
     let (mut own, mut others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(time, _)| *time == saved);
     for next in 0.. {
         let Some(known) = own.get(next) else { break };
-        let related = Vec::from_iter(others.extract_if(.., |other| is_of_one_service(known, other)));
+        let related = Vec::from_iter(others.extract_if(.., |other| is_of_one_service(known, other, removed)));
         own.extend(related);
     }
     own.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
@@ -64,8 +68,9 @@ fn before_failures(own: &[Listed]) -> Vec<usize> {
 }
 
 /// Within one cluster, a restore continues the service that it replaces.
-fn is_of_one_service((_, known): &Listed, (time, other): &Listed) -> bool {
-    is_same_service(known, other) || known.restored_from == Some(Time::from(*time))
+fn is_of_one_service((_, known): &Listed, (time, other): &Listed, removed: &[ServiceId]) -> bool {
+    is_same_service(known, other)
+        || known.restored_from == Some(Time::from(*time)) && removed.contains(&other.id)
 }
 
 #[cfg(test)]
@@ -77,7 +82,12 @@ mod tests {
 
     /// The backups are of the seconds 1, 2 and so on.
     fn pruned(keep: usize, backups: &[Value]) -> Vec<u64> {
-        let gone = superfluous(listed(backups), EAST.parse().unwrap(), at(backups.len() as u64), keep);
+        pruned_after_removal_of(&[1, 2].map(ServiceId), keep, backups)
+    }
+
+    fn pruned_after_removal_of(removed: &[ServiceId], keep: usize, backups: &[Value]) -> Vec<u64> {
+        let gone =
+            superfluous(listed(backups), (EAST.parse().unwrap(), removed), at(backups.len() as u64), keep);
         (1..=backups.len() as u64).filter(|second| gone.contains(&at(*second))).collect()
     }
 
@@ -86,6 +96,12 @@ mod tests {
         let (original, drill) =
             (json!({ "id": 1, "cluster": WEST }), json!({ "id": 2, "restored_from": 1000 }));
         assert_eq!(pruned(1, &[original.clone(), original, drill.clone(), drill]), [3]);
+    }
+
+    #[test]
+    fn the_backups_of_another_site_that_has_the_same_authority_stay() {
+        let (original, drill) = (json!({ "id": 1 }), json!({ "id": 2, "restored_from": 1000 }));
+        assert_eq!(pruned_after_removal_of(&[], 1, &[original.clone(), original, drill.clone(), drill]), [3]);
     }
 
     #[test]

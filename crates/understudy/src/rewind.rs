@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use control::archiving::{Listing, Mark, Span};
 use control::client::{ArchivedPoint, Cluster, Import, Origin};
 use control::fleet::{Fleet, Scope};
-use control::time::Time;
+use control::time::When;
 use image::BlobStore;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
@@ -17,24 +17,43 @@ use wire::{Identity, ServiceName};
 
 use crate::operator::{print_json, print_table};
 
-pub type Points = BTreeMap<ServiceName, ArchivedPoint>;
+/// The one to take comes first, and then other archives' that may stand in for it.
+pub type Points = BTreeMap<ServiceName, Vec<ArchivedPoint>>;
 
 pub async fn choose(
     cluster: &Cluster,
     origin: Option<Origin>,
     names: &[ServiceName],
-    at: Option<Time>,
+    at: Option<When>,
 ) -> Result<Points> {
     let mut points = Points::new();
     for &name in names {
         let fleet = cluster.fleet(Scope::Service(name)).await?;
-        points.insert(name, cluster.choose_point(&fleet, origin, name, at).await?);
+        points.insert(name, cluster.choose_points(&fleet, origin, name, at).await?);
     }
     Ok(points)
 }
 
-/// Reads all of a point, and fails unless it is sound. Its base files go into `blobs`.
-pub async fn fetch(
+/// Reads all of the first of these points that is sound. Its base files go into `blobs`.
+pub async fn fetch<'a>(
+    cluster: &Cluster,
+    name: ServiceName,
+    points: &'a [ArchivedPoint],
+    blobs: &BlobStore,
+) -> Result<(Import, &'a ArchivedPoint)> {
+    let (last, earlier) = points.split_last().expect("one was chosen");
+    for point in earlier {
+        match fetch_one(cluster, name, point, blobs).await {
+            Ok(import) => return Ok((import, point)),
+            Err(error) => {
+                tell!("warning: trying another archive, since the {} failed: {error:#}", point.archive.0)
+            }
+        }
+    }
+    Ok((fetch_one(cluster, name, last, blobs).await?, last))
+}
+
+async fn fetch_one(
     cluster: &Cluster,
     name: ServiceName,
     point: &ArchivedPoint,

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use control::client::{Cluster, Origin};
 use control::fleet::{Fleet, Scope};
 use control::home::{Home, replace_file};
-use control::sites::RENEWAL_FILE;
+use control::sites::{Followed, RENEWAL_FILE};
 use control::time::Time;
 use control::tokens::Token;
 use model::SiteName;
@@ -44,7 +44,7 @@ enum Command {
         #[arg(long, value_name = "NAME", requires = "token")]
         archive: Option<String>,
     },
-    /// Revoke a standby for good, and delete the copies that this cluster keeps of that site
+    /// Revoke a standby for good, or stop being the standby of a site
     Rm {
         site: SiteName,
         /// Do so though services still count on it. Say so only if that site is off for good, or its key is stolen
@@ -52,6 +52,11 @@ enum Command {
         // Turn it on once the other is gone. See journal/decisions/standby-site.md.
         #[arg(long)]
         site_is_off: bool,
+        /// Delete this cluster's copies of that site's services, though they could be taken over. They may be the last
+        // Frees the archive of a site that is given up. Off because a lost site's services are then lost for good. Turn
+        // it on once you have seen the list. See journal/bugs/site-rm-deletes-copies.md.
+        #[arg(long, requires = "site_is_off")]
+        delete_copies: bool,
     },
     /// List them, with how many services each has copies of
     Ls {
@@ -83,8 +88,8 @@ pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
             let token = crate::join::read_token(token)?;
             with_cluster(home, async |it| follow(it, site, &token, archive).await)
         }
-        Command::Rm { site, site_is_off } => {
-            with_cluster(home, async |it| remove(it, site, site_is_off).await)
+        Command::Rm { site, site_is_off, delete_copies } => {
+            with_cluster(home, async |it| remove(it, site, site_is_off, delete_copies).await)
         }
         Command::Ls { json } => with_view(home, async |it| list(it, json).await),
     }
@@ -143,42 +148,38 @@ async fn follow(cluster: &Cluster, site: SiteName, token: &Token, archive: Optio
     Ok(())
 }
 
-async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
+/// A site may be both a standby and an origin. The wait for it then ends without touching its copies.
+async fn remove(cluster: &Cluster, site: SiteName, is_off: bool, delete_copies: bool) -> Result<()> {
     let fleet = cluster.fleet(Scope::All).await?;
     let (followed, failures) = cluster.followed(&fleet).await;
     failures.iter().for_each(|failure| tell!("warning: {failure:#}"));
-    let (followed, is_standby) =
-        (followed.into_iter().find(|(it, _)| it.site == site), fleet.sites.contains_key(&site));
-    let bound = Vec::from_iter(fleet.services.values().filter(|it| it.bond() == Some(site)));
+    let mut followed = followed.into_iter().find(|(it, _)| it.site == site);
+    let bound =
+        Vec::from_iter(fleet.services.values().filter(|it| it.bond() == Some(site)).map(|it| it.name));
+    let is_standby = fleet.sites.contains_key(&site) || !bound.is_empty();
+    ensure!(is_standby || followed.is_some(), "there is no site {site}: `understudy site ls` lists them");
     ensure!(
-        is_standby || followed.is_some() || !bound.is_empty(),
-        "there is no site {site}: `understudy site ls` lists them"
+        is_off || bound.is_empty(),
+        "{site} is the standby of {}: give those `--standby none` while it is in touch, or add --site-is-off",
+        cell(bound)
     );
-    if let [first, rest @ ..] = &bound[..]
-        && !is_off
-    {
-        let others = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    if let Some(taken) = fleet.taken.get(&site).filter(|it| is_standby && !is_off && !it.is_empty()) {
         bail!(
-            "{site} is the standby of {}{others}: give those `--standby none` while it is in touch, or add --site-is-off",
-            first.name
+            "{site} has taken over {}, which could then start here too. If it is off for good, add --site-is-off",
+            cell(taken)
         );
     }
-    if let Some((_, followed)) = followed.as_ref().filter(|(_, it)| it.copies + it.taken.len() > 0 && !is_off)
-    {
-        bail!(
-            "this cluster has {} copies of {site}'s services, and has marked {} as taken: take --standby away from them \
-             there, and `takeover --undo` those here, or add --site-is-off",
-            followed.copies,
-            followed.taken.len()
-        );
+    if let Some((origin, known)) = followed.as_ref().filter(|_| !delete_copies) {
+        match objection(cluster, *origin, known, is_off && !is_standby).await? {
+            Some(why) if !is_standby => bail!("nothing is deleted, since {why}"),
+            Some(why) => {
+                tell!("note: this cluster stays the standby of {site}, since {why}");
+                followed = None;
+            }
+            None => {}
+        }
     }
-    if let Some((_, followed)) = followed.as_ref().filter(|(_, it)| it.cluster.is_none() && !is_off) {
-        bail!(
-            "the archive can't tell what it has of {site}: {}. To delete that all the same, add --site-is-off",
-            cell(followed.trouble.as_ref())
-        );
-    }
-    if is_standby || !bound.is_empty() {
+    if is_standby {
         crate::revoke::revoke(cluster, site.into()).await?;
     }
     if let Some((origin, _)) = followed {
@@ -186,6 +187,41 @@ async fn remove(cluster: &Cluster, site: SiteName, is_off: bool) -> Result<()> {
         say!("the copies of {site} are deleted");
     }
     Ok(())
+}
+
+/// What speaks against deleting all that an archive has of a site, with the words that overrule it.
+async fn objection(
+    cluster: &Cluster,
+    origin: Origin,
+    followed: &Followed,
+    is_off: bool,
+) -> Result<Option<String>> {
+    let site = origin.site;
+    let deletion = format!("`understudy site rm {site} --site-is-off --delete-copies` deletes");
+    if followed.cluster.is_none() {
+        let why = cell(followed.trouble.as_ref());
+        return Ok(Some(format!(
+            "the archive can't tell what it has of {site}: {why}. {deletion} that all the same"
+        )));
+    }
+    let copies = cluster.standby_copies(origin).await?.into_iter().filter(|it| it.state.may_be_taken());
+    let copies = Vec::from_iter(copies.map(|it| format!("\n  {}, as of {}", it.name, it.time)));
+    Ok(if !copies.is_empty() {
+        Some(format!(
+            "it has {} copies that could be taken over, and that may be all that is left of those services:{}\n\
+             `understudy takeover --all --from {site}` goes on from them, and {deletion} them for good",
+            copies.len(),
+            copies.concat()
+        ))
+    } else if !is_off && !followed.taken.is_empty() {
+        Some(format!(
+            "it has marked {} as taken: `takeover --undo` those, or if {site} is off for good, run `understudy site rm \
+             {site} --site-is-off`",
+            cell(&followed.taken)
+        ))
+    } else {
+        None
+    })
 }
 
 async fn list(cluster: &Cluster, json: bool) -> Result<()> {

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
-use control::client::Cluster;
+use anyhow::{Context, Result, bail, ensure};
+use control::client::{Cluster, Import};
 use control::fleet::{Fleet, Service};
 use image::BlobStore;
-use image::bundle::Header;
 use indicatif::ProgressBar;
 use model::bounds::{MOST_LETTERS, printable};
 use model::{ProgramSpec, ServiceName};
@@ -17,6 +16,21 @@ use trees::Manifest;
 use crate::operator::progress_bar;
 
 const MOST_PATHS_SHOWN: usize = 5;
+
+/// How a saved service goes on where the machines have other system files.
+#[derive(Clone, Copy, clap::Args)]
+pub struct OtherSystem {
+    /// Go on with the system files that this cluster's machines have now, but for those that a program has opened
+    // Lets a service go on where its system files are missing. Off because the program may then mix old and
+    // new libraries. Turn it on if the command is refused for such a file. See journal/decisions/one-tree.md.
+    #[arg(long)]
+    pub refresh_system: bool,
+    /// Do so though a program would lose files that it has moved or linked, or that are part of its database
+    // Brings back what is left of a state that an earlier release has saved. Off because those files are gone for
+    // good. Turn it on once you have seen their names. See journal/bugs/losses-with-a-warning.md.
+    #[arg(long, requires = "refresh_system")]
+    accept_lost_files: bool,
+}
 
 /// With no percent, the bar goes away.
 pub fn show_progress(percent: Option<u8>) {
@@ -73,17 +87,28 @@ pub async fn warn_of_lost_files(cluster: &Cluster, name: ServiceName) {
 }
 
 /// An export has the system files that its program has opened or made its own, and only names the rest. Fails unless the cluster has
-/// them all, or the service is to go on with a tree that one of its machines has had since `refresh`.
+/// them all, or the service is to go on with a tree that one of its machines has had since the command `began`.
 pub async fn settle_import(
     cluster: &Cluster,
     fleet: &Fleet,
-    header: &mut Header,
-    refresh: Option<Instant>,
+    import: &mut Import,
+    (system, began): (OtherSystem, Instant),
     blobs: &BlobStore,
 ) -> Result<()> {
-    if header.spec.program.whole_base || refresh.is_none() && header.tree.is_none() {
+    let refresh = system.refresh_system.then_some(began);
+    if import.header.spec.program.whole_base || refresh.is_none() && import.header.tree.is_none() {
         return Ok(());
     }
+    if system.refresh_system && !import.has_claimed_files {
+        let lost = gather_claimed_files(import, blobs).context("can't tell which files it needs")?;
+        ensure!(
+            lost.is_empty() || system.accept_lost_files,
+            "it was saved without files that its program has made its own, and would lose them: {}. Run this command on a \
+             machine that has them at their first paths, or add --accept-lost-files",
+            lost.join(", ")
+        );
+    }
+    let header = &mut import.header;
     let mut trouble = anyhow::anyhow!("no node is up");
     for node in fleet.nodes.keys().copied().filter(|node| fleet.is_alive(*node)) {
         let found = match header.tree.filter(|_| refresh.is_none()) {
@@ -119,4 +144,19 @@ pub async fn settle_import(
         }
     }
     Err(trouble).context("can't look for its system files")
+}
+
+/// Adds those that this machine has to the import, and names the others.
+fn gather_claimed_files(import: &mut Import, blobs: &BlobStore) -> Result<Vec<String>> {
+    let mut file = tempfile::NamedTempFile::new()?;
+    std::io::copy(&mut (import.snapshot)()?, &mut file)?;
+    let claimed = sandbox::claimed_system_files(
+        &import.header.spec.program,
+        blobs,
+        &image::snapshot::load(&[file.path()])?,
+    )?;
+    for blob in claimed.blobs {
+        import.header.blobs.push((blob, blobs.open_blob(blob)?.size()));
+    }
+    Ok(claimed.lost)
 }

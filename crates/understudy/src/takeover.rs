@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::{Cluster, Import, Origin};
-use control::fleet::{Fleet, Scope};
+use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
-use control::sites::{CopyState, Followed, Ledger, StandbyCopy, Takeover};
-use control::time::Time;
+use control::sites::{CopyState, Followed, Ledger, StandbyCopy, Takeover, Titles};
+use control::time::{Time, When};
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
 use model::SiteName;
@@ -19,10 +19,11 @@ use serde_json::json;
 use wire::ServiceName;
 
 use crate::backup::Services;
-use crate::operator::{cell, parse_time, print_json, print_table, with_cluster, with_view};
+use crate::operator::{cell, parse_when, print_json, print_table, with_cluster, with_view};
 use crate::program::scratch_blobs;
 use crate::restore::{self, Source};
 use crate::rewind;
+use crate::system_files::OtherSystem;
 
 const CALLS_AT_ONCE: usize = 32;
 
@@ -51,11 +52,10 @@ pub struct Arguments {
     #[arg(long)]
     site_is_off: bool,
     /// Take the last point at or before this time, as when the latest is damaged
-    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "accept_loss")]
-    at: Option<Time>,
-    /// As in `restore`
-    #[arg(long)]
-    refresh_system: bool,
+    #[arg(long, value_name = "TIME", value_parser = parse_when, requires = "accept_loss")]
+    at: Option<When>,
+    #[command(flatten)]
+    system: OtherSystem,
     /// Tell that site that this cluster doesn't have these services, or has them no more
     #[arg(long, conflicts_with_all = ["accept_loss", "site_is_off", "refresh_system"])]
     undo: bool,
@@ -70,6 +70,8 @@ struct Survey {
     followed: Followed,
     copies: Vec<StandbyCopy>,
     ledgers: BTreeMap<String, Ledger>,
+    /// This cluster's services that are not pending.
+    live: Titles,
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
@@ -88,7 +90,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 
 impl Survey {
     async fn of(cluster: &Cluster, Arguments { services, from, .. }: &Arguments) -> Result<Self> {
-        let (origin, followed) = cluster.origin(&cluster.fleet(Scope::All).await?, *from).await?;
+        let fleet = cluster.fleet(Scope::All).await?;
+        let (origin, followed) = cluster.origin(&fleet, *from).await?;
         let (ledgers, mut copies) = (cluster.ledgers().await?, cluster.standby_copies(origin).await?);
         if let Some(name) = services.names.iter().find(|name| copies.iter().all(|it| it.name != **name)) {
             bail!(
@@ -98,17 +101,19 @@ impl Survey {
         copies.retain(|it| {
             if services.all { it.state != CopyState::Ended } else { services.names.contains(&it.name) }
         });
-        Ok(Self { origin, followed, copies, ledgers })
+        let live = fleet.services.values().filter(|it| !it.is_pending()).map(Service::known_as).collect();
+        Ok(Self { origin, followed, copies, ledgers, live })
     }
 
     fn ledger(&self, name: ServiceName) -> Ledger {
         self.ledgers.get(&Ledger::key(self.origin.site, name)).copied().unwrap_or_default()
     }
 
-    /// The archive may not have been told.
+    /// The archive may not have been told, and etcd may have lost the ledger.
     fn state(&self, copy: &StandbyCopy) -> CopyState {
+        let is_live = copy.address.is_some_and(|address| self.live.contains(&(copy.name, address)));
         match (copy.state, self.ledger(copy.name).has_used(copy.time)) {
-            (CopyState::BeingTaken, true) => CopyState::Taken,
+            (CopyState::BeingTaken, is_used) if is_used || is_live => CopyState::Taken,
             (CopyState::Ready, true) => CopyState::Ended,
             (state, _) => state,
         }
@@ -122,9 +127,13 @@ impl Survey {
                 "{name} has been removed at {site} or given back, or has another standby. To look at its last copy: \
                  `understudy restore {name} --site {site} --as NAME`"
             )),
-            _ => fleet
-                .service_named(name)
-                .map(|_| format!("this cluster has a {name} of its own: remove that first")),
+            _ if fleet.service_named(name).is_some() => {
+                Some(format!("this cluster has a {name} of its own: remove that first"))
+            }
+            _ => {
+                let holder = fleet.services.values().find(|it| Some(it.address) == copy.address)?;
+                Some(format!("{} has the address of {name} here: remove that first", holder.name))
+            }
         }
     }
 }
@@ -189,7 +198,7 @@ async fn take_over(cluster: &Cluster, arguments: &Arguments, blobs: &BlobStore) 
     let imports = checked.await.context("nothing is taken over")?;
     let started = async {
         let imports = mark(cluster, (&fleet, &survey), imports, arguments, blobs).await?;
-        restore::start(cluster, imports, (false, arguments.refresh_system), blobs).await
+        restore::start(cluster, imports, (false, arguments.system), blobs).await
     };
     let started = started.await.with_context(|| {
         format!(
@@ -213,12 +222,14 @@ async fn fetch(
     let points = rewind::choose(cluster, Some(survey.origin), &names, arguments.at).await?;
     let (chosen, source) = Source::of_archive(points);
     let (mut imports, _) =
-        restore::check(cluster, fleet, (&source, &chosen), arguments.refresh_system, blobs).await?;
+        restore::check(cluster, fleet, (&source, &chosen), arguments.system, blobs).await?;
     for Import { name, header, restoration, .. } in &mut imports {
         let restoration = restoration.as_mut().expect("it is a restore");
         let (site, latest) = (survey.origin.site, latest[name].max(restoration.backup));
         let size = chosen[name].1.size.unwrap_or_default();
-        restoration.takeover = Some(Takeover { site, latest, undos: survey.ledger(*name).undos, size });
+        let is_repeat = survey.followed.taken.contains(name);
+        restoration.takeover =
+            Some(Takeover { site, latest, undos: survey.ledger(*name).undos, size, is_repeat });
         // That was the other cluster's name for this one.
         header.spec.standby = None;
     }
@@ -256,17 +267,14 @@ async fn mark(
     Ok(imports)
 }
 
-/// Tells the archive of those that have gone live, by this command or an earlier one.
+/// Tells the archive of those that have gone live, by this command or an earlier one, unless it has found that out.
 async fn finish(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
     let survey = Survey::of(cluster, arguments).await?;
     let live = survey
         .copies
         .iter()
         .filter(|it| it.state == CopyState::BeingTaken && survey.state(it) == CopyState::Taken);
-    for copy in live {
-        cluster.finish_takeover(survey.origin, copy.name).await?;
-    }
-    Ok(())
+    cluster.finish_takeovers(survey.origin, live.map(|it| it.name)).await
 }
 
 async fn give_back(cluster: &Cluster, Arguments { services, from, .. }: &Arguments) -> Result<()> {

@@ -13,6 +13,7 @@ use control::client::Particulars;
 use control::https::{Failure, Routes, body_from};
 use control::sites::{Followed, Invited, StandbyCopy};
 use control::time::Time;
+use hosting::impatient::Impatient;
 use model::{ServiceId, ServiceName, SiteName};
 use serde::Deserialize;
 
@@ -47,6 +48,7 @@ pub fn routes(shared: Arc<Shared>, keepers: Keepers, sites: Arc<Sites>) -> Route
     for history in ["/v1/histories/{name}", "/v1/sites/{site}/histories/{name}"] {
         for_viewers = for_viewers.route(&format!("{history}/listing"), post(listing));
         for_operators = for_operators
+            .route(&format!("{history}/time"), post(time))
             .route(&format!("{history}/choice"), post(choice))
             .route(&format!("{history}/export"), post(export));
     }
@@ -151,6 +153,13 @@ async fn listing(State(daemon): Archive, Path(place): Path<Place>) -> Answer<Lis
     daemon.with_history(place, |_, history| Ok(Json(history.listing()))).await
 }
 
+/// By the clock that dates those points.
+async fn time(State(daemon): Archive, Path(Place { site, .. }): Path<Place>) -> Answer<Time> {
+    let shared =
+        site.map_or(Ok(daemon.shared.clone()), |site| daemon.site(site).map(|it| it.shared.clone()))?;
+    Ok(Json(shared.now_by_any_clock()))
+}
+
 async fn choice(
     State(daemon): Archive,
     Path(place): Path<Place>,
@@ -186,6 +195,7 @@ async fn export(
         let (reader, writer) = std::io::pipe()?;
         // It only saves system calls.
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
+        let writer = Impatient::new(writer)?;
         std::thread::Builder::new().name("export".into()).spawn(move || {
             // If it fails, the reader finds it cut off.
             history

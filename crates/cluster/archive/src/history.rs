@@ -1,8 +1,9 @@
 //! One name's folder, and adding to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{ErrorKind, Read};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use control::archiving::{Listing, Occasion};
 use control::client::Particulars;
 use control::time::Time;
-use hosting::points::{Cover, Incoming, Last, Needs};
+use hosting::points::{Cover, Incoming, Last, Needs, encode_list};
 use model::{ProgramState, ServiceId, ServiceName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,11 @@ const HISTORIES: &str = "histories";
 const BLOBS: &str = "blobs";
 pub const IS_TAKEN: &str = "it has taken the service over";
 const BLOB_PIECE: u64 = 1 << 20;
+/// Each takes a descriptor and a thread meanwhile.
+const SYNCED_TOGETHER: usize = 32;
+
+/// Is given the contents of each base file that was asked for.
+pub type TakeBlob<'a> = &'a mut dyn FnMut(ContentHash, &mut dyn Read) -> Result<()>;
 
 /// The first piece of a point's file. An export's chunks follow it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +74,20 @@ pub struct History {
     /// Whether any has been found since a point last listed all its needs, as only one with a digest does.
     wants_needs: AtomicBool,
     gate: Mutex<bool>,
+    gist: Mutex<Option<(Entry, Gist)>>,
+}
+
+/// What a standby must know of a copy's last point at all times.
+#[derive(Clone, Copy)]
+pub struct Gist {
+    pub address: Ipv4Addr,
+    pub revision: u64,
+}
+
+impl Label {
+    fn gist(&self) -> Gist {
+        Gist { address: self.particulars.address, revision: self.revision }
+    }
 }
 
 pub fn names_in(files: &SealedFiles) -> Result<Vec<ServiceName>> {
@@ -85,6 +105,7 @@ impl History {
             damaged_blobs: Mutex::default(),
             wants_needs: false.into(),
             gate: Mutex::default(),
+            gist: Mutex::default(),
         }
     }
 
@@ -146,22 +167,30 @@ impl History {
 
     /// What to ask a replica with.
     pub fn last(&self, tip: &Label) -> Last {
-        Last { position: tip.position, needs: Some(tip.needs).filter(|_| !self.wants_needs()) }
+        let (needs, claimed) = if self.wants_needs() { (None, None) } else { (Some(tip.needs), tip.claimed) };
+        Last { position: tip.position, needs, claimed }
     }
 
-    /// `fetch` opens a base file that the point needs.
-    pub fn add<R: Read>(
+    /// Unless its label can't be read. That of the latest point is remembered.
+    pub fn gist(&self, point: Entry) -> Option<Gist> {
+        let mut known = lock(&self.gist);
+        if known.is_none_or(|(entry, _)| entry.time != point.time) {
+            *known = self.any_label(point).ok().map(|label| (point, label.gist()));
+        }
+        known.map(|(_, gist)| gist)
+    }
+
+    /// `fetch` gets the base files that the point needs, and that are not here.
+    pub fn add(
         &self,
         (mut point, tip): (Incoming<impl Read>, Option<&Label>),
         Arrival { time: now, lag, mut particulars }: Arrival,
-        mut fetch: impl FnMut(ContentHash) -> Result<R>,
+        fetch: impl FnOnce(&[ContentHash], TakeBlob) -> Result<()>,
     ) -> Result<(Entry, Label)> {
-        let Cover { position, is_whole, needs, digest, ref claimed, revision, ref program, is_ending } =
-            point.cover;
-        let claimed = claimed
-            .as_ref()
-            .map(|blobs| anyhow::Ok((serde_json::to_vec(blobs)?, blobs.clone())))
-            .transpose()?;
+        let Cover {
+            position, is_whole, needs, digest, ref claimed, revision, ref program, is_ending, ..
+        } = point.cover;
+        let claimed = claimed.as_ref().map(|blobs| (encode_list(blobs).1, blobs.clone()));
         let new_needs = point.needs.as_deref().map(serde_json::from_slice::<Needs>).transpose()?;
         let asked = new_needs
             .as_ref()
@@ -195,13 +224,16 @@ impl History {
             file.push(&chunk)?;
         }
         let has_needs = point.needs.is_some() && digest.is_some();
-        for (list, blobs) in point.needs.zip(new_needs.map(|it| it.blobs)).into_iter().chain(claimed) {
-            blobs.into_iter().try_for_each(|blob| self.keep_blob(blob, || fetch(blob)))?;
-            self.keep_blob(hash(&list), || Ok(&list[..]))?;
+        let (lists, blobs): (Vec<_>, Vec<_>) =
+            point.needs.zip(new_needs.map(|it| it.blobs)).into_iter().chain(claimed).unzip();
+        self.keep_blobs(blobs.concat(), fetch)?;
+        for list in lists {
+            self.keep_blobs([hash(&list)], |blob, take| take(blob[0], &mut &list[..]))?;
         }
         let is_closed = self.gate();
         ensure!(!*is_closed, IS_TAKEN);
         self.finish(file, entry)?;
+        *lock(&self.gist) = Some((entry, label.gist()));
         self.wants_needs.fetch_and(!has_needs, Relaxed);
         Ok((entry, label))
     }
@@ -247,20 +279,41 @@ impl History {
         last.map_or(Ok(()), |last| self.mark(end(last)))
     }
 
-    fn keep_blob<R: Read>(&self, blob: ContentHash, open: impl FnOnce() -> Result<R>) -> Result<()> {
-        let path = self.path_of_blob(blob);
-        if path.try_exists()? && !lock(&self.damaged_blobs).contains_key(&blob) {
+    /// What has come stays, though the rest fail.
+    fn keep_blobs(
+        &self,
+        blobs: impl IntoIterator<Item = ContentHash>,
+        fetch: impl FnOnce(&[ContentHash], TakeBlob) -> Result<()>,
+    ) -> Result<()> {
+        let is_missing = |blob: &ContentHash| {
+            !self.path_of_blob(*blob).exists() || lock(&self.damaged_blobs).contains_key(blob)
+        };
+        let missing = Vec::from_iter(BTreeSet::from_iter(blobs).into_iter().filter(is_missing));
+        if missing.is_empty() {
             return Ok(());
         }
-        let (mut contents, mut file, mut hasher) = (open()?, self.files.create()?, blake3::Hasher::new());
-        let mut piece = Vec::new();
-        while contents.by_ref().take(BLOB_PIECE).read_to_end(&mut piece)? > 0 {
+        let mut come = BTreeMap::new();
+        let fetched = fetch(&missing, &mut |blob, contents| {
+            come.insert(blob, self.receive_blob(blob, contents)?);
+            if come.len() < SYNCED_TOGETHER { Ok(()) } else { self.name_blobs(std::mem::take(&mut come)) }
+        });
+        fetched.and(self.name_blobs(come))
+    }
+
+    fn receive_blob(&self, blob: ContentHash, contents: &mut dyn Read) -> Result<Unnamed<'_>> {
+        let (mut file, mut hasher, mut piece) = (self.files.create()?, blake3::Hasher::new(), Vec::new());
+        while contents.take(BLOB_PIECE).read_to_end(&mut piece)? > 0 {
             hasher.update(&piece);
             file.push(&std::mem::take(&mut piece))?;
         }
         ensure!(hasher.finalize() == blob.0, "the base file {blob} came damaged");
-        file.name(&path)?;
-        lock(&self.damaged_blobs).remove(&blob);
+        Ok(file)
+    }
+
+    fn name_blobs(&self, files: BTreeMap<ContentHash, Unnamed>) -> Result<()> {
+        let blobs = Vec::from_iter(files.keys().copied());
+        Unnamed::name_all(files.into_iter().map(|(blob, file)| (file, self.path_of_blob(blob))).collect())?;
+        lock(&self.damaged_blobs).retain(|blob, _| !blobs.contains(blob));
         Ok(())
     }
 

@@ -10,22 +10,23 @@ use control::archiving::Duties;
 use control::client::{OpenedPoint, Particulars};
 use control::fleet::Service;
 use control::time::Time;
-use hosting::points::{Incoming, Request};
+use hosting::points::{Incoming, Request, TIME_FOR_A_DIGEST};
 use model::{NodeId, ServiceId, ServiceName};
 use tokio::sync::oneshot;
 use wire::witness::Position;
 
 use crate::breaks::Breaks;
 use crate::entry::{Entry, REACH};
-use crate::history::{Arrival, History, IS_TAKEN, Label, names_in};
+use crate::history::{Arrival, History, IS_TAKEN, Label, TakeBlob, names_in};
 use crate::shared::{Shared, lock};
 
 /// Twice as many points would take a tenth more bytes, and half as many would leave no time for a failover.
 const POINT_EVERY: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// After so long, another backup is asked. One that makes a digest first reads the whole state.
+/// After so long, another backup is asked.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
-const TIME_FOR_A_DIGEST: Duration = Duration::from_secs(60);
+/// A service with slow disks or very many files gets up to so much more for each step of a point.
+const MOST_EXTRA_TIME: Duration = Duration::from_secs(30);
 /// A point is checked against its digest at least this often. Each check reads all that the point stands on.
 const CHECK_EVERY: Duration = Duration::from_secs(3600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(20);
@@ -50,11 +51,13 @@ struct Handle {
 
 #[derive(Default)]
 struct Progress {
-    /// The service that is being archived, and when it got its last point, or became a duty.
+    /// The service that is being archived, and when its last point was asked for, or it became a duty.
     current: Option<(ServiceId, Instant)>,
     failure: Option<String>,
     /// Why the last check failed, if it did.
     check_failure: Option<String>,
+    /// What the last point lacks.
+    lack: Option<String>,
     open: BTreeSet<ServiceId>,
     last: Option<Entry>,
 }
@@ -64,6 +67,28 @@ pub struct Standing {
     pub open: BTreeSet<ServiceId>,
     /// Of its last point.
     pub age: Option<(ServiceId, Duration)>,
+}
+
+impl Progress {
+    fn standing(&self, now: Option<Time>) -> Standing {
+        let age = self.last.zip(now).map(|(last, now)| (last.service, last.age(now)));
+        let is_late = |age: Duration| age > Duration::from_millis(REACH) + POINT_EVERY;
+        let trouble = match self.current {
+            Some((service, since)) => {
+                let late =
+                    || self.failure.clone().unwrap_or_else(|| "a point is still on its way".to_owned());
+                let is_late =
+                    is_late(since.elapsed()) || age.is_some_and(|(id, age)| id == service && is_late(age));
+                let why =
+                    is_late.then(late).or_else(|| self.check_failure.clone()).or_else(|| self.lack.clone());
+                why.map(|why| (service, why))
+            }
+            None => age.filter(|(id, age)| self.open.contains(id) && is_late(*age)).map(|(id, _)| {
+                (id, "etcd doesn't tell it where the service is: run `understudy reclaim`".to_owned())
+            }),
+        };
+        Standing { trouble, open: self.open.clone(), age }
+    }
 }
 
 impl Keepers {
@@ -76,13 +101,12 @@ impl Keepers {
 
     /// How many names have a last point that has not ended, and is not taken.
     pub fn count_open(&self) -> usize {
-        let all = Vec::from_iter(lock(&self.all).iter().map(|(name, it)| (*name, it.history.clone())));
         let is_open = |(name, history): &(ServiceName, Arc<History>)| {
             let is_taken = self.shared.is_taken(*name);
             let timeline = history.timeline();
             !is_taken && timeline.choose(None).is_some_and(|last| timeline.ended(last.service).is_none())
         };
-        all.into_iter().filter(is_open).count()
+        self.histories().into_iter().filter(is_open).count()
     }
 
     /// Unless it has one.
@@ -100,6 +124,7 @@ impl Keepers {
             progress: Arc::clone(&progress),
             backup: None,
             breaks: Breaks::default(),
+            extra_time: Duration::ZERO,
             next_point: Instant::now(),
             next_check: Instant::now(),
             check: None,
@@ -107,6 +132,10 @@ impl Keepers {
         let thread = thread::Builder::new().name("keeper".into()).spawn(move || keeper.run(&wished))?;
         all.insert(name, Handle { history, progress, wishes, thread });
         Ok(())
+    }
+
+    pub fn histories(&self) -> Vec<(ServiceName, Arc<History>)> {
+        lock(&self.all).iter().map(|(name, it)| (*name, it.history.clone())).collect()
     }
 
     pub fn history(&self, name: ServiceName) -> Arc<History> {
@@ -129,16 +158,7 @@ impl Keepers {
 
     pub fn standings(&self) -> Vec<Standing> {
         let (now, mut all) = (self.shared.now().ok(), lock(&self.all));
-        let standing = |handle: &Handle| {
-            let Progress { current, failure, check_failure, open, last } = &*lock(&handle.progress);
-            let trouble = current.and_then(|(service, since)| {
-                let late = || failure.clone().unwrap_or_else(|| "a point is still on its way".to_owned());
-                let is_late = since.elapsed() > Duration::from_millis(REACH) + POINT_EVERY;
-                Some((service, is_late.then(late).or_else(|| check_failure.clone())?))
-            });
-            let age = last.zip(now).map(|(last, now)| (last.service, last.age(now)));
-            Standing { trouble, open: open.clone(), age }
-        };
+        let standing = |handle: &Handle| lock(&handle.progress).standing(now);
         all.retain(|_, it| !it.thread.is_finished());
         all.values().map(standing).collect()
     }
@@ -152,6 +172,8 @@ struct Keeper {
     /// The one that sent the last point.
     backup: Option<NodeId>,
     breaks: Breaks,
+    /// How long the last point took to begin, or more after tries that have run out of time.
+    extra_time: Duration,
     next_point: Instant,
     next_check: Instant,
     check: Option<JoinHandle<Result<()>>>,
@@ -174,8 +196,9 @@ impl Keeper {
             self.follow(service.map(|it| it.id));
             if let Some(service) = service.filter(|_| !wished.is_empty() || Instant::now() >= self.next_point)
             {
+                let asked = Instant::now();
                 let outcome = self.take_point(&duties, service).map_err(|error| format!("{error:#}"));
-                self.note(service.id, &outcome);
+                self.note((service.id, asked), &outcome);
                 wished.drain(..).for_each(|wish| drop(wish.send(outcome.clone())));
             }
             wished.clear();
@@ -206,11 +229,11 @@ impl Keeper {
         let mut progress = lock(&self.progress);
         if progress.current.map(|(id, _)| id) != service {
             (progress.current, self.next_point) = (service.map(|id| (id, Instant::now())), Instant::now());
-            (progress.failure, progress.check_failure) = (None, None);
+            (progress.failure, progress.check_failure, progress.lack) = (None, None, None);
         }
     }
 
-    fn note(&self, service: ServiceId, outcome: &Result<Time, String>) {
+    fn note(&self, asked: (ServiceId, Instant), outcome: &Result<Time, String>) {
         let mut progress = lock(&self.progress);
         let failure = outcome.as_ref().err();
         if let Some(why) = failure.filter(|_| progress.failure.is_none()) {
@@ -218,7 +241,7 @@ impl Keeper {
         }
         progress.failure = failure.cloned();
         if outcome.is_ok() {
-            progress.current = Some((service, Instant::now()));
+            progress.current = Some(asked);
         }
     }
 
@@ -243,6 +266,8 @@ impl Keeper {
         // Whatever has made the replicas unreachable may have cost them their last commits.
         let follows_gap = tip.as_ref().is_some_and(|it| now.since(it.time).as_millis() > REACH.into());
         let is_due = follows_gap || self.check.is_none() && self.is_check_due(service.id, tip.as_ref());
+        let (extra, has_older_nodes) =
+            (self.extra_time, of.0.nodes.values().any(|it| !it.versions.streams_points()));
         let request = |at_least: Position| {
             // After `recover --trust-disks`, a later term may have given the same index to another state.
             let wants_digest = is_due || last.is_none_or(|it| it.position.term != at_least.term);
@@ -252,14 +277,16 @@ impl Keeper {
                     last,
                     wants_digest,
                     is_choosy,
+                    takes_signs_of_life: true,
                     site: None,
                 }),
-                if wants_digest { TIME_FOR_A_DIGEST } else { LONGEST_PAUSE },
+                if wants_digest && has_older_nodes { TIME_FOR_A_DIGEST } else { LONGEST_PAUSE + extra },
             )
         };
-        let (asked, open) = (Instant::now(), cluster.open_point(of, self.backup.take(), request));
+        let (asked, open) = (Instant::now(), cluster.open_point(of, (self.backup.take(), extra), request));
         let opened =
             shared.runtime.block_on(open).inspect_err(|_| self.next_point = Instant::now() + LOOK_EVERY);
+        self.extra_time = asked.elapsed().min(MOST_EXTRA_TIME);
         let OpenedPoint { backup, opened, witnessed, contents } = opened?;
         let (ago, opened) = (opened.elapsed(), opened.into_std());
         // Rounded up, since the point must have nothing later.
@@ -268,25 +295,33 @@ impl Keeper {
         let is_undated = shared.is_time_in_doubt();
         let lag = if is_undated { Duration::from_millis(u32::MAX.into()) } else { opened - asked };
 
+        let mut lack = None;
         let receive = || {
             let point = Incoming::begin(contents, last)?;
+            if point.cover.digest.is_none() {
+                self.extra_time = asked.elapsed().min(MOST_EXTRA_TIME);
+            }
+            let lacks = point.cover.lacks.as_ref();
+            lack = lacks.map(|what| format!("its points lack {what}, which {backup} can't read"));
             let position = point.cover.position;
             ensure!(position.term == witnessed.term && position <= witnessed, "its primary keeps changing");
             let is_stopped = of.1.intent.stopped && point.cover.revision == of.1.intent.revision;
             let size = later.sizes.get(&service.id).copied();
-            let particulars = Particulars { size, ..cluster.particulars(of.1, &duties.networks, is_stopped) };
-            let mut agent = None;
-            let fetch =
-                |blob| shared.runtime.block_on(cluster.open_blob_of_point(of, (backup, &mut agent), blob));
+            let is_as_export = lack.is_none() && !has_older_nodes;
+            let particulars =
+                Particulars { size, is_as_export, ..cluster.particulars(of.1, &duties.networks, is_stopped) };
+            let fetch = |blobs: &[_], take: TakeBlob| shared.fetch_blobs(of, backup, blobs, take);
             history.add((point, tip.as_ref()), Arrival { time, lag, particulars }, fetch)
         };
         let (entry, label) = receive().inspect_err(|_| {
+            self.extra_time = (extra + LONGEST_PAUSE).min(MOST_EXTRA_TIME);
             let rest = self.breaks.rest_after(witnessed.term, backup, opened.elapsed());
             self.next_point = Instant::now() + rest.max(LOOK_EVERY);
         })?;
         self.breaks = Breaks::default();
         (self.backup, self.next_point) = (Some(backup), asked + POINT_EVERY);
         lock(&self.progress).open.insert(service.id);
+        lock(&self.progress).lack = lack;
         if label.digest.is_some() {
             self.begin_check(entry)?;
         }
@@ -367,5 +402,20 @@ impl Keeper {
             lock(&self.progress).open.remove(&service);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Kind;
+
+    #[test]
+    fn a_point_that_has_just_come_is_late_if_it_was_long_on_its_way() {
+        let service = ServiceId(1);
+        let last = Some(Entry { time: Time(100_000), kind: Kind::Step, service, lag: 1000 });
+        let progress = Progress { current: Some((service, Instant::now())), last, ..Progress::default() };
+        assert!(progress.standing(Some(Time(114_000))).trouble.is_none());
+        assert!(progress.standing(Some(Time(114_001))).trouble.is_some());
     }
 }

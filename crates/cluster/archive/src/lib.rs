@@ -68,9 +68,9 @@ pub async fn run(
     shared.set_cluster(Cluster::of_archive(home, cluster, credentials.clone()));
     let keepers = Keepers::of_folder(shared.clone())?;
     let sites = Arc::new(Sites::open(shared.clone(), home, key.cloned(), listen)?);
-    let routes = api::routes(shared.clone(), keepers.clone(), sites);
+    let routes = api::routes(shared.clone(), keepers.clone(), sites.clone());
     tokio::select! {
-        outcome = duties::follow(&shared, &keepers, listen) => outcome,
+        outcome = duties::follow(&shared, &keepers, duties::To::Own(&sites), listen) => outcome,
         never = https::serve(listener, &credentials, routes) => Ok(never),
     }
 }

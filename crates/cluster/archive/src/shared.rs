@@ -7,19 +7,25 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{Context, Result};
 use control::archiving::Duties;
 use control::client::Cluster;
+use control::fleet::{Fleet, Service};
 use control::time::Time;
-use model::{ServiceName, SiteName};
+use hosting::points::next_blob;
+use model::{NodeId, ServiceName, SiteName};
+use state::ContentHash;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use vault::SealedFiles;
 
 use crate::clock::{Clock, Reading};
+use crate::history::TakeBlob;
 use crate::titles::Titles;
 
 /// How many whole states are received at once, which spares the nodes' links.
 const BASES_AT_ONCE: usize = 4;
 /// Each holds a whole image in memory. As many again may be loaded for operators.
 const LOADS_AT_ONCE: usize = 2;
+/// A node takes no request for many more.
+const BLOBS_AT_ONCE: usize = 8192;
 
 /// The archive has one for its own cluster, and one for each other site.
 pub struct Shared {
@@ -67,6 +73,29 @@ impl Shared {
         lock(&self.cluster).clone().context("it has no credentials there")
     }
 
+    /// Gets the base files of a point from the backup that has sent it.
+    pub fn fetch_blobs(
+        &self,
+        of: (&Fleet, &Service),
+        backup: NodeId,
+        blobs: &[ContentHash],
+        take: TakeBlob,
+    ) -> Result<()> {
+        let (cluster, mut agent) = (self.cluster()?, None);
+        if of.0.nodes.get(&backup).is_some_and(|it| !it.versions.streams_points()) {
+            let mut open = |blob| {
+                self.runtime.block_on(cluster.open_for_point(of, (backup, &mut agent), ("blob", blob)))
+            };
+            return blobs.iter().try_for_each(|&blob| take(blob, &mut open(blob)?));
+        }
+        for some in blobs.chunks(BLOBS_AT_ONCE) {
+            let mut stream =
+                self.runtime.block_on(cluster.open_for_point(of, (backup, &mut None), ("blobs", some)))?;
+            some.iter().try_for_each(|&blob| take(blob, &mut next_blob(&mut stream)?))?;
+        }
+        Ok(())
+    }
+
     pub fn set_cluster(&self, cluster: Cluster) {
         *lock(&self.cluster) = Some(cluster);
     }
@@ -102,6 +131,11 @@ impl Shared {
 
     pub fn now(&self) -> Result<Time> {
         lock(&self.clock).time(Reading::now())
+    }
+
+    /// After a restart, no control daemon's clock may ever be heard again.
+    pub fn now_by_any_clock(&self) -> Time {
+        self.now().unwrap_or_else(|_| Time::now())
     }
 
     pub fn is_time_in_doubt(&self) -> bool {

@@ -15,15 +15,16 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::client::Cluster;
 use control::home::{ClusterConfig, ClusterId, Home};
-use control::sites::{Followed, RENEWAL_FILE};
+use control::sites::{Followed, Kept, RENEWAL_FILE};
 use control::time::Time;
 use control::tokens::{Files, Token};
-use model::SiteName;
+use model::{ServiceName, SiteName};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use vault::{Key, SealedFiles};
 use wire::{Credentials, Identity, Role};
 
+use crate::duties::{self, To};
 use crate::keeper::Keepers;
 use crate::shared::{Shared, lock};
 use crate::titles::Titles;
@@ -141,6 +142,21 @@ impl Sites {
         all.into_iter().map(|(name, site)| (name, describe(site))).collect()
     }
 
+    pub fn kept(&self) -> BTreeMap<SiteName, Kept> {
+        let all = lock(&self.all).clone();
+        all.into_iter().map(|(name, site)| (name, site.map(|it| it.kept()).unwrap_or_default())).collect()
+    }
+
+    /// Saves that copies have gone live, though their commands may have ended before they could tell.
+    pub fn finish(&self, copies: &[(SiteName, ServiceName, Time)]) -> Result<()> {
+        copies.iter().try_for_each(|&(site, name, time)| {
+            let site = self.get(site)?;
+            let history = site.keepers.history(name);
+            let is_last = history.timeline().choose(None).is_some_and(|it| it.time == time);
+            if is_last { site.finish(name, &history) } else { Ok(()) }
+        })
+    }
+
     /// Or renews the credentials for one that is there. It waits for the disk, as [`Self::remove`] does.
     pub async fn add(&self, name: SiteName, token: Token) -> Result<()> {
         ensure!(token.holder.role() == Role::Site, "that token is not from `understudy site add`");
@@ -238,7 +254,7 @@ impl Sites {
     }
 
     /// Without credentials that are good, it gets no points. Its copies can still be taken over.
-    fn follow(&self, name: SiteName, site: &Site) {
+    fn follow(&self, name: SiteName, site: &Arc<Site>) {
         let mut following = lock(&site.following);
         let open = Access::load(&site.shared.files).and_then(|Access { id, config, pems }| {
             following.cluster = Some(id);
@@ -256,12 +272,12 @@ impl Sites {
         (following.expires, following.tasks) = (Some(credentials.expiry().into()), JoinSet::new());
         following.holder = Some(credentials.identity());
         site.shared.set_cluster(Cluster::of_archive(&self.home, config, credentials.clone()));
-        let (shared, keepers, address, titles) =
-            (site.shared.clone(), site.keepers.clone(), self.address, site.titles.clone());
+        let (site, address) = (site.clone(), self.address);
         following.tasks.spawn(async move {
+            let Site { shared, keepers, titles, .. } = &*site;
             let Err(error) = tokio::select! {
-                outcome = crate::duties::follow(&shared, &keepers, address) => outcome,
-                never = titles.tell_nodes(credentials) => Ok(never),
+                outcome = duties::follow(shared, keepers, To::Origin(&site), address) => outcome,
+                never = titles.clone().tell_nodes(credentials) => Ok(never),
             };
             tracing::error!(site = %name, "no more points are taken: {error:#}");
             shared.set_duties(Default::default());

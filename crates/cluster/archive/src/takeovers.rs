@@ -3,8 +3,10 @@
 //! A name that is marked as taken gets no more points, so its last one stays the last. The mark of an end on that point
 //! says that the service has gone live here.
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Context, Result, ensure};
-use control::sites::{CopyState, StandbyCopy};
+use control::sites::{CopyState, Kept, StandbyCopy, Titles};
 use control::time::Time;
 use model::ServiceName;
 
@@ -27,8 +29,8 @@ impl Site {
     fn copy(&self, name: ServiceName, history: &History) -> Option<StandbyCopy> {
         let last = history.timeline().choose(None)?;
         let has_ended = history.timeline().ended(last.service).is_some();
-        let label = history.any_label(last).ok();
-        let point = label.as_ref().map(|it| TakenPoint { service: last.service, revision: it.revision });
+        let gist = history.gist(last);
+        let point = gist.map(|it| TakenPoint { service: last.service, revision: it.revision });
         let state = match (self.titles.is_taken(name), has_ended) {
             // The site may be lost between the release and the mark of the end.
             (false, false) if point.is_some_and(|it| self.titles.is_released(it)) => CopyState::Ended,
@@ -37,8 +39,8 @@ impl Site {
             (true, true) => CopyState::Taken,
             (false, true) => CopyState::Ended,
         };
-        let address = label.map(|it| it.particulars.address);
-        let age_ms = last.age(self.now()).as_millis() as u64;
+        let address = gist.map(|it| it.address);
+        let age_ms = last.age(self.shared.now_by_any_clock()).as_millis() as u64;
         Some(StandbyCopy { name, address, time: last.time, age_ms, state })
     }
 
@@ -53,8 +55,9 @@ impl Site {
         );
         let point = history.timeline().choose(Some(time)).filter(|it| it.time == time);
         let point = point.with_context(|| format!("the point of {time} has just expired"))?;
-        let revision = history.any_label(point)?.revision;
-        self.titles.take(name, TakenPoint { service: point.service, revision })?;
+        let label = history.any_label(point)?;
+        let taken = TakenPoint { service: point.service, revision: label.revision };
+        self.titles.take((name, label.particulars.address), taken)?;
         *is_closed = true;
         Ok(copy.time)
     }
@@ -64,14 +67,40 @@ impl Site {
         let last = history.timeline().choose(None);
         match last.zip(self.copy(name, history)) {
             Some((last, copy)) if copy.state == CopyState::BeingTaken => {
-                history.end(last.service, self.now())
+                history.end(last.service, self.shared.now_by_any_clock())
             }
             _ => Ok(()),
         }
     }
 
-    /// After a restart, the other site's clock may never be heard again.
-    fn now(&self) -> Time {
-        self.shared.now().unwrap_or_else(|_| Time::now())
+    /// The names and addresses that the other site has, as far as this one knows.
+    pub fn kept(&self) -> Kept {
+        let mut kept = Kept { titles: self.titles.addresses(), ..Kept::default() };
+        // The copy of one that has gone live here may have expired.
+        kept.titles.retain(|(name, _)| !self.titles.is_taken(*name));
+        for (StandbyCopy { name, time, state, .. }, address) in self.known_copies() {
+            kept.titles.extend(state.may_be_taken().then_some((name, address)));
+            kept.being_taken.extend((state == CopyState::BeingTaken).then_some((name, address, time)));
+        }
+        kept
+    }
+
+    /// See [`control::titles::Report::claims`]. The other site is known to have those that are `listed`.
+    pub fn claims(&self, listed: &Titles) -> Titles {
+        let mut claims = self.titles.addresses();
+        claims.retain(|(name, _)| self.titles.is_taken(*name));
+        let is_claimed = |(copy, address): &(StandbyCopy, _)| match copy.state {
+            CopyState::Ready => !listed.contains(&(copy.name, *address)),
+            state => state != CopyState::Ended,
+        };
+        claims.extend(self.known_copies().filter(is_claimed).map(|(copy, address)| (copy.name, address)));
+        claims
+    }
+
+    /// It reads no folder.
+    fn known_copies(&self) -> impl Iterator<Item = (StandbyCopy, Ipv4Addr)> {
+        let copies =
+            self.keepers.histories().into_iter().filter_map(|(name, history)| self.copy(name, &history));
+        copies.filter_map(|copy| copy.address.map(|address| (copy, address)))
     }
 }

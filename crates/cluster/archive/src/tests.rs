@@ -144,6 +144,7 @@ impl Rig {
             needs,
             digest: (has_digest || last.is_none()).then(|| export.view().digest()),
             claimed: None,
+            lacks: None,
             revision: self.program.0,
             program: self.program.1.clone(),
             is_ending: self.is_ending,
@@ -155,8 +156,10 @@ impl Rig {
         let particulars = serde_json::from_value(particulars).unwrap();
         let arrival = Arrival { time: self.now, lag: Duration::from_millis(20), particulars };
         let incoming = Incoming::begin(&sent[..], last).unwrap();
-        let (entry, label) =
-            self.history.add((incoming, tip.as_ref()), arrival, |_| Ok(&self.state.0[3][..])).unwrap();
+        let (entry, label) = self
+            .history
+            .add((incoming, tip.as_ref()), arrival, |blobs, take| take(blobs[0], &mut &self.state.0[3][..]))
+            .unwrap();
         tip.into_iter().for_each(|tip| self.history.mark_between(&tip, &label).unwrap());
         self.states.insert(entry.time, self.state.clone());
         entry

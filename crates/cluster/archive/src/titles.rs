@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -54,6 +54,9 @@ struct Saved {
     generation: u64,
     released: Releases,
     agents: BTreeMap<NodeId, SocketAddr>,
+    /// Of the services that name this standby, and of those that are taken.
+    #[serde(default)]
+    addresses: BTreeSet<(ServiceName, Ipv4Addr)>,
 }
 
 impl Saved {
@@ -173,7 +176,7 @@ impl Titles {
     }
 
     /// It can be repeated. That dates the mark anew, so that no undo which has begun before can take it back.
-    pub fn take(&self, name: ServiceName, point: TakenPoint) -> Result<()> {
+    pub fn take(&self, (name, address): (ServiceName, Ipv4Addr), point: TakenPoint) -> Result<()> {
         let mut state = lock(&self.0);
         ensure!(
             !state.saved.has_released(point),
@@ -182,7 +185,12 @@ impl Titles {
         state.change(|saved| {
             let generation = saved.advance();
             saved.taken.insert(name, generation);
+            saved.addresses.insert((name, address));
         })
+    }
+
+    pub fn addresses(&self) -> BTreeSet<(ServiceName, Ipv4Addr)> {
+        lock(&self.0).saved.addresses.clone()
     }
 
     pub fn generation(&self) -> u64 {
@@ -223,11 +231,16 @@ impl Titles {
             id: state.saved.id,
             taken: state.saved.taken.keys().copied().collect(),
             released: state.agreed.clone(),
+            claims: BTreeSet::new(),
         }
     }
 
     /// Whichever of a release and a takeover is saved first wins.
-    pub fn hear(&self, Duties { agents, releases }: &Duties) -> Result<()> {
+    pub fn hear(
+        &self,
+        Duties { agents, releases }: &Duties,
+        bound: impl IntoIterator<Item = (ServiceName, Ipv4Addr)>,
+    ) -> Result<()> {
         let mut state = lock(&self.0);
         let untaken = releases.iter().filter(|(name, _)| !state.saved.taken.contains_key(name));
         let agreed = Releases::from_iter(untaken.flat_map(|(_, releases)| releases.clone()));
@@ -237,6 +250,8 @@ impl Titles {
             // An etcd that was wiped lists nodes only as they return.
             saved.agents.retain(|node, _| heard.contains(node));
             saved.agents.extend(agents);
+            saved.addresses.retain(|(name, _)| saved.taken.contains_key(name));
+            saved.addresses.extend(bound);
             for (&service, &revision) in &agreed {
                 let up_to = saved.released.entry(service).or_default();
                 *up_to = revision.max(*up_to);
@@ -306,6 +321,10 @@ mod tests {
         "kv".parse().unwrap()
     }
 
+    fn title() -> (ServiceName, Ipv4Addr) {
+        (name(), Ipv4Addr::new(10, 200, 0, 1))
+    }
+
     fn titles(folder: &Path) -> Titles {
         Titles::create(folder).unwrap();
         let titles = Titles::open(folder).unwrap();
@@ -325,7 +344,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         assert!(Titles::open(folder.path()).is_err());
         assert_eq!(ask(&titles(folder.path()), "n1", 1, Clearance::Unknown, false), Some(false));
-        titles(folder.path()).take(name(), POINT).unwrap();
+        titles(folder.path()).take(title(), POINT).unwrap();
         assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Unknown, false), Some(true));
         titles(folder.path()).give_back(name(), u64::MAX).unwrap();
         assert_eq!(ask(&titles(folder.path()), "n1", 2, Clearance::Taken(u64::MAX), true), Some(false));
@@ -336,12 +355,12 @@ mod tests {
         let duties = Duties { releases: [(name(), [(POINT.service, 4)].into())].into(), ..Duties::default() };
         let folder = tempfile::tempdir().unwrap();
         let released = titles(folder.path());
-        released.hear(&duties).unwrap();
+        released.hear(&duties, []).unwrap();
         assert_eq!(released.report().released.len(), 1);
         let taken = titles(folder.path());
-        assert!(taken.take(name(), POINT).is_err() && !taken.is_taken(name()));
-        taken.take(name(), TakenPoint { revision: 5, ..POINT }).unwrap();
-        taken.hear(&duties).unwrap();
+        assert!(taken.take(title(), POINT).is_err() && !taken.is_taken(name()));
+        taken.take(title(), TakenPoint { revision: 5, ..POINT }).unwrap();
+        taken.hear(&duties, []).unwrap();
         assert!(taken.report().released.is_empty());
     }
 
@@ -355,7 +374,7 @@ mod tests {
         for node in ["n1", "n2", "n3"] {
             ask(&titles, node, 1, Clearance::Taken(u64::MAX), true);
         }
-        titles.take(name(), POINT).unwrap();
+        titles.take(title(), POINT).unwrap();
         assert_eq!(fence(), Err(3));
         assert_eq!(
             ask(&titles, "n1", 1, Clearance::Taken(1), true),

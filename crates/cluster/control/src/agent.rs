@@ -28,7 +28,7 @@ impl Bounded for Holdings {
 fn bound_remembered(service: &mut Service, cuts: &mut Cuts) {
     // A node keeps none of this.
     (service.no_room, service.stand_in, service.history, service.reserve) = Default::default();
-    (service.spec, service.cpu, service.asked_cpu, service.archive) = Default::default();
+    (service.spec, service.cpu, service.asked_cpu) = Default::default();
     service.labels.bound(cuts);
     [&mut service.placement.generation, &mut service.intent.revision, &mut service.intent.run]
         .into_iter()

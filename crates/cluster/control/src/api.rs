@@ -39,6 +39,9 @@ pub struct Admission {
     /// For the imports that come from backups.
     #[serde(default)]
     pub restorations: BTreeMap<ServiceName, Restoration>,
+    /// Where the originals of these copies may answer, in other clusters.
+    #[serde(default)]
+    pub originals: Vec<Ipv4Addr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +55,9 @@ pub struct Restoration {
     pub is_stopped: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub takeover: Option<crate::sites::Takeover>,
+    /// The sites that could take its service over, then or later, unless the operator has given those up.
+    #[serde(default)]
+    pub standbys: BTreeSet<model::SiteName>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -4,25 +4,30 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use model::SiteName;
 use serde::{Deserialize, Serialize};
-use wire::ServiceId;
+use wire::{ServiceId, ServiceName};
 
 use crate::api::Network;
 use crate::fleet::Fleet;
 use crate::fleet::archives::Behind;
+use crate::sites::Kept;
 use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub address: SocketAddr,
     pub behind: Behind,
-    /// The services that it has points of, that are not among its duties, and that it doesn't know to have ended.
+    /// The services that it has points of or takes points of, that its last duties lack, and that it doesn't know to have ended.
     pub open: Vec<ServiceId>,
     /// A standby's: each copy has all that clients were told until so long ago.
     #[serde(default)]
     pub ages: BTreeMap<ServiceId, Duration>,
     #[serde(default)]
     pub titles: crate::titles::Report,
+    /// To its own cluster. Release 0.4 doesn't tell.
+    #[serde(default)]
+    pub origins: Option<BTreeMap<SiteName, Kept>>,
 }
 
 /// A control daemon's answer to a [`Report`].
@@ -42,6 +47,9 @@ pub struct Duties {
     pub time: Time,
     #[serde(default)]
     pub titles: crate::titles::Duties,
+    /// Of those that are [being taken](Kept::being_taken), the ones that have gone live.
+    #[serde(default)]
+    pub gone_live: Vec<(SiteName, ServiceName, Time)>,
 }
 
 /// What `restore --list` shows of one name. Scripts depend on these fields.

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use model::SiteName;
 use serde::{Deserialize, Serialize};
-use wire::ServiceName;
+use wire::{ServiceId, ServiceName};
 
 use crate::home::ClusterId;
 use crate::time::Time;
@@ -13,6 +13,28 @@ use crate::time::Time;
 /// A site's token has a file of this name if that site has reported before. Only the archive that did may use it: any
 /// other would deny the takeovers of that one.
 pub const RENEWAL_FILE: &str = "renewal";
+
+/// Names, each with an address at which it answers at some site, or may come to.
+pub type Titles = BTreeSet<(ServiceName, Ipv4Addr)>;
+
+/// What an archive tells its own cluster of a site whose copies it keeps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Kept {
+    /// That site's services, but for those that have gone live here.
+    pub titles: Titles,
+    /// Those of them that are marked as taken, each with the time of its last point.
+    pub being_taken: BTreeSet<(ServiceName, Ipv4Addr, Time)>,
+}
+
+/// A service that was removed while its standby could take it over. It stays until that has promised not to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parting {
+    pub site: SiteName,
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    /// The standby's last point may be of one of these.
+    pub replaced: BTreeSet<ServiceId>,
+}
 
 /// The audit log would show a bare text.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +81,12 @@ pub enum CopyState {
     Ended,
 }
 
+impl CopyState {
+    pub fn may_be_taken(self) -> bool {
+        matches!(self, Self::Ready | Self::BeingTaken)
+    }
+}
+
 /// What a service was using at its own site, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Size {
@@ -75,6 +103,9 @@ pub struct Takeover {
     /// [`Ledger::undos`], as it was before the copy was marked as taken.
     pub undos: u64,
     pub size: Size,
+    /// Whether an earlier command has marked the copy, and so may have started it.
+    #[serde(default)]
+    pub is_repeat: bool,
 }
 
 /// Comes before the marks of some names are taken back, and again after that.
@@ -136,7 +167,8 @@ mod tests {
     fn no_copy_is_admitted_twice_or_across_an_undo() {
         let (name, site) = ("kv".parse().unwrap(), "east".parse().unwrap());
         let admits = |used: Option<u64>, undos, seen| {
-            let takeover = Takeover { site, latest: Time(7), undos: seen, size: Size::default() };
+            let takeover =
+                Takeover { site, latest: Time(7), undos: seen, size: Size::default(), is_repeat: false };
             Ledger { used: used.map(Time), undos }.admit(name, takeover).is_ok()
         };
         assert!(admits(None, 0, 0) && admits(Some(6), 2, 2));

@@ -1,7 +1,7 @@
 //! The time of day, as records and events give it.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,27 @@ impl Time {
     /// Zero if that is later.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A moment that an operator names.
+#[derive(Clone, Copy, Debug)]
+pub enum When {
+    At(Time),
+    /// So long before the command began.
+    Ago(Duration, Instant),
+}
+
+impl When {
+    /// By a clock that shows `now`, or has shown it a moment ago.
+    pub fn by_clock(self, now: Time) -> Time {
+        match self {
+            Self::At(time) => time,
+            Self::Ago(age, began) => {
+                let millis = age.saturating_add(began.elapsed()).as_millis();
+                Time(now.0.saturating_sub(millis.try_into().unwrap_or(u64::MAX)))
+            }
+        }
     }
 }
 

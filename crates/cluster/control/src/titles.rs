@@ -19,7 +19,7 @@ pub type Releases = BTreeMap<ServiceId, u64>;
 pub struct Duties {
     /// Of all nodes. The standby saves them, since it must be heard while etcd is down.
     pub agents: BTreeMap<NodeId, SocketAddr>,
-    /// For the services that have given this standby up, and those that they have replaced.
+    /// For the services that have given this standby up or were removed, and those that they have replaced.
     pub releases: BTreeMap<ServiceName, Releases>,
 }
 
@@ -31,6 +31,9 @@ pub struct Report {
     pub taken: BTreeSet<ServiceName>,
     /// Those of the last duties that it has agreed to.
     pub released: Releases,
+    /// Those that it has taken, and those that it could take and that its last duties lack. etcd may have lost them.
+    #[serde(default)]
+    pub claims: crate::sites::Titles,
 }
 
 /// A node's replicas that are bound to the standby which calls.

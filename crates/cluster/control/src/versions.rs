@@ -44,6 +44,11 @@ impl Versions {
         self.protocol >= 8
     }
 
+    /// Whether a node sends a point's base files in one stream, signs of life before a digest, and each point's claimed files.
+    pub fn streams_points(&self) -> bool {
+        self.protocol >= 8
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

@@ -13,6 +13,7 @@ pub mod family;
 pub mod favour;
 pub mod folder;
 pub mod frames;
+pub mod impatient;
 mod logging;
 pub mod marker;
 pub mod points;

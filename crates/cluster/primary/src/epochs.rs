@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use budget::{Group, Open, Path, Plan, Standing};
 use model::Counters;
+use operations::Event;
 use replica::{Epoch, Replica};
 use state::Moment;
 use wire::GatewayId;
@@ -27,6 +28,12 @@ impl<S: Sandbox> Primary<S> {
         self.ledger.changed = true;
     }
 
+    /// The same for an operator or an archive, who don't wait for the end of a fixed epoch.
+    pub fn want_commit(&mut self) {
+        self.want_epoch();
+        self.budget.hurry();
+    }
+
     fn open(&self) -> Open {
         let open = self.sandbox.open();
         let has_output = open.has_output || self.ledger.changed || self.wants_follow_up;
@@ -42,7 +49,7 @@ impl<S: Sandbox> Primary<S> {
     }
 
     pub(crate) fn plan(&mut self, now: Moment, replica: &Replica, path: Path) -> Plan {
-        self.ledger.changed |= self.has_expired(Timer::Scrub, now);
+        self.ledger.changed |= self.has_expired(Timer::Scrub, now) || self.has_expired(Timer::Orphans, now);
         self.wants_follow_up |= self.has_expired(Timer::FollowUp, now);
         let group = Group { takes_epochs: replica.next_epoch().is_some(), interval: replica.epoch_spacing() };
         let open = self.open();
@@ -139,7 +146,8 @@ impl<S: Sandbox> Primary<S> {
         }
         sandbox.take_remarks().iter().for_each(|text| ledger.remark(sandbox.records_mut(), text));
         ledger.origins.note_opened(sandbox.take_system_files());
-        let cut = sandbox.cut(now, index, |records, Output { packets, console, events, exit }| {
+        let mut keep_alives = Vec::new();
+        let mut cut = sandbox.cut(now, index, |records, Output { packets, console, events, exit }| {
             if has_program {
                 ledger.origins.save(records);
                 packets.iter().for_each(|it| ledger.writers.note_sent(&ledger.spec.connect_to, it));
@@ -152,11 +160,14 @@ impl<S: Sandbox> Primary<S> {
             }
             events.iter().for_each(|event| ledger.note_event(records, requests, index, event));
             ledger.note_packets(records, packets);
+            let has_answer = events.iter().any(|it| matches!(it, Event::Answer(..)));
+            keep_alives = ledger.orphans.note_cut(now, records, packets, has_answer);
             exit.into_iter().for_each(|exit| ledger.note_exit(now, records, exit));
             is_reported |= ledger.changed || !events.is_empty();
             ledger.save(records);
         })?;
         debug_assert!(!ledger.changed, "the sandbox has cut an epoch without the primary's records");
+        cut.packets.append(&mut keep_alives);
         Ok((cut, is_reported))
     }
 

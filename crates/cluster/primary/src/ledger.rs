@@ -11,6 +11,7 @@ use crate::connect_to::Writers;
 use crate::health::Health;
 use crate::life::{FIRST_RESTART_DELAY, Life};
 use crate::machines::Origins;
+use crate::orphans::Orphans;
 use crate::records::{self, LogTail};
 use crate::reloads::Reload;
 use crate::{DiskUse, Sandbox};
@@ -38,6 +39,7 @@ pub(crate) struct Ledger<F> {
     pub health: Health,
     pub origins: Origins,
     pub writers: Writers,
+    pub orphans: Orphans,
     pub has_spoken: bool,
     /// It is not saved.
     pub has_let_go_of_blob: bool,
@@ -66,6 +68,7 @@ impl<F> Ledger<F> {
             health: Health::load(now, saved, assignment.address, &spec),
             origins: Origins::load(saved, !sandbox.can_restore()),
             writers: Writers::load(saved, assignment.service),
+            orphans: Orphans::load(now, saved),
             has_spoken: records::has_spoken(saved),
             killed_by: records::killed_by(saved).filter(|_| !record.is_of_another(assignment.service)),
             failed_stop: records::failed_stop(saved).filter(|_| !record.is_of_another(assignment.service)),
@@ -130,6 +133,9 @@ impl<F> Ledger<F> {
             return;
         }
         records::set_program_state(records, &self.life.state());
+        if !self.is_spec_saved && self.spec.standby.is_none() {
+            records::note_end_of_bond(records);
+        }
         records::set_record(records, &self.record);
         if !std::mem::replace(&mut self.is_spec_saved, true) {
             records::set_spec(records, &self.spec);

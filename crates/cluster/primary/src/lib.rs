@@ -28,6 +28,7 @@ mod ledger;
 mod life;
 mod machines;
 mod operator;
+mod orphans;
 mod promotion;
 mod receipts;
 pub mod records;

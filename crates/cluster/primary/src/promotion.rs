@@ -146,6 +146,7 @@ impl<S: Sandbox> Primary<S> {
         spec.program.tree.into_iter().for_each(|tree| self.sandbox.go_on_with_tree(tree));
         let hostname = spec.program.identity.hostname.clone().unwrap_or_else(|| assignment.name.to_string());
         self.ledger.set_spec(spec);
+        self.ledger.orphans.adopt(self.sandbox.records_mut(), assignment.address);
         self.take_step(0, Step::Adopt, Operation::Adopt { address: assignment.address, hostname });
     }
 }

@@ -30,6 +30,8 @@ const REFUSED_FILES: RecordKey = RecordKey { kind: Kind(173), id: 0, part: 0 };
 const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
 /// It is empty, and is there if the last recovery found that the program fails on every try.
 const KEPT_FAILING: RecordKey = RecordKey { kind: Kind(176), id: 0, part: 0 };
+/// A service, and a revision of it that had a standby.
+const LAST_BOND: RecordKey = RecordKey { kind: Kind(190), id: 0, part: 0 };
 const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
@@ -112,6 +114,24 @@ pub fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
 
 pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
     records.put(SPEC, &serde_json::to_vec(spec).expect("plain data serializes"));
+}
+
+/// The last revision of `service` that had a standby, if any had. A node that knows of no such revision knows of no bond.
+pub fn last_bound(records: &dyn RecordSource, service: ServiceId) -> Option<u64> {
+    let own = identity(records, service);
+    let saved =
+        records.records(LAST_BOND.kind).next().and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
+    let earlier =
+        saved.filter(|(of, _): &(Option<ServiceId>, u64)| *of == Some(own)).map(|(_, revision)| revision);
+    spec(records).and_then(|it| it.standby).map(|_| record(records).revision_for(own)).or(earlier)
+}
+
+/// Comes before a spec without a standby takes the place of the saved one.
+pub(crate) fn note_end_of_bond(records: &mut (impl RecordSource + RecordSink)) {
+    if spec(records).is_some_and(|it| it.standby.is_some()) {
+        let Record { service, revision, .. } = record(records);
+        records.put(LAST_BOND, &postcard::to_stdvec(&(service, revision)).expect("plain data serializes"));
+    }
 }
 
 /// It has a spec in it, and so is JSON too.

@@ -26,10 +26,12 @@ pub enum Timer {
     Health,
     /// A window of [clients' waits](crate::Felt) ends, in which some request may still be waiting.
     Waits,
+    /// Keep-alives for the [connections of an import](crate::orphans).
+    Orphans,
 }
 
 impl Timer {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Pacing,
         Self::Ingress,
         Self::FollowUp,
@@ -38,6 +40,7 @@ impl Timer {
         Self::Grace,
         Self::Health,
         Self::Waits,
+        Self::Orphans,
     ];
 }
 
@@ -58,7 +61,8 @@ impl<S: Sandbox> Primary<S> {
             Timer::Scrub if is_quiet && !self.ledger.changed => {
                 Some(self.scrub.due(self.sandbox.scrub_cost()?))
             }
-            Timer::FollowUp | Timer::Scrub => None,
+            Timer::Orphans if is_quiet && !self.ledger.changed => self.ledger.orphans.due(),
+            Timer::FollowUp | Timer::Scrub | Timer::Orphans => None,
             Timer::Restart => match *self.life() {
                 Life::AwaitingRestart { at, .. } => Some(at),
                 _ => None,

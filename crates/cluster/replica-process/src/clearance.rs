@@ -37,10 +37,8 @@ impl Process {
         if self.service.clearance.is_granted() || self.service.primary().is_none() {
             return Ok(());
         }
-        let image = self.service.image();
-        let revision =
-            records::record(image).revision_for(records::identity(image, self.service.assignment.service));
-        self.service.bound_in_image = records::spec(image).and_then(|it| it.standby).map(|_| revision);
+        self.service.bound_in_image =
+            records::last_bound(self.service.image(), self.service.assignment.service);
         self.review_suspension();
         if self.service.standby_hold().is_none() {
             self.service.clearance = self.service.clearance.after_hearsay(Clearance::ASSUMED);

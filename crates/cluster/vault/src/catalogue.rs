@@ -1,6 +1,6 @@
 //! Which backups there are. Each is a small file, named for its time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use model::{ServiceId, ServiceName};
-use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 
 use crate::folder::{INCOMING, SERVICES, damaged, names_in, sync};
 use crate::turns::Turn;
@@ -20,6 +20,13 @@ const REMOVED: &str = ".removed";
 const LATEST: &str = "latest";
 /// Between the times in two files' names.
 const LEAST_STEP: Duration = Duration::from_millis(1);
+
+/// Of what is said about a backup. One from before 0.4 names no cluster.
+#[derive(Deserialize)]
+struct Maker {
+    cluster: String,
+    id: ServiceId,
+}
 
 impl Vault {
     /// Those that have any backup, in order.
@@ -70,28 +77,61 @@ impl Vault {
         self.write_for(&staging, name, (time, REMOVED), |_| serde_json::to_vec(&id)).map(drop)
     }
 
-    /// Removed services are left out, since an operator may delete their backups.
+    /// Notes each service's last backup, and the last that each cluster has made of it. Removed services are left out,
+    /// since an operator may delete their backups.
     pub fn note_latest(&self) -> Result<()> {
-        let mut latest = BTreeMap::new();
+        let (mut latest, mut by_cluster) = (BTreeMap::new(), BTreeMap::new());
         for name in self.services()? {
-            if let Some(time) = self.times(name)?.pop()
+            let times = self.times(name)?;
+            if let Some(&time) = times.last()
                 && self.removals(name)?.iter().all(|removal| *removal <= time)
             {
                 latest.insert(name, time);
             }
+            let made = times
+                .into_iter()
+                .filter_map(|time| self.maker(name, time).map(|it| (it.cluster, (it.id, time))));
+            for (cluster, (id, time)) in BTreeMap::from_iter(made) {
+                if self.removal_after(name, id, time)?.is_none() {
+                    by_cluster.insert((name, cluster), time);
+                }
+            }
         }
-        self.0.write(&self.0.path.join(LATEST), &postcard::to_stdvec(&latest)?).map(drop)
+        // Release 0.4 reads only the first.
+        self.0.write(&self.0.path.join(LATEST), &postcard::to_stdvec(&(latest, by_cluster))?).map(drop)
     }
 
-    /// Fails if a backup that was [noted](Self::note_latest) and `is_wanted` has gone, with no later one in its place.
-    pub fn require_latest(&self, is_wanted: impl Fn(ServiceName, SystemTime) -> bool) -> Result<()> {
+    fn maker(&self, name: ServiceName, time: SystemTime) -> Option<Maker> {
+        self.about(name, time).ok()
+    }
+
+    /// Fails if a backup that was [noted](Self::note_latest) and `is_wanted` has gone, with no later one of its cluster
+    /// in its place.
+    pub fn require_latest(
+        &self,
+        is_wanted: impl Fn(ServiceName, Option<&str>, SystemTime) -> bool,
+    ) -> Result<()> {
         let path = self.0.path.join(LATEST);
         let check = || {
-            let latest: BTreeMap<_, _> =
-                postcard::from_bytes(&self.0.read(&path)?).with_context(|| damaged(&path))?;
-            latest.into_iter().filter(|(name, time)| is_wanted(*name, *time)).try_for_each(|(name, time)| {
+            let bytes = self.0.read(&path)?;
+            let (latest, rest): (BTreeMap<_, _>, _) =
+                postcard::take_from_bytes(&bytes).with_context(|| damaged(&path))?;
+            let by_cluster: BTreeMap<(ServiceName, String), SystemTime> = match rest {
+                [] => BTreeMap::new(),
+                rest => postcard::from_bytes(rest).with_context(|| damaged(&path))?,
+            };
+            let of_one =
+                by_cluster.iter().map(|((name, cluster), time)| (*name, Some(cluster.as_str()), *time));
+            let attributed = BTreeSet::from_iter(of_one.clone().map(|(name, _, time)| (name, time)));
+            let of_any = latest.into_iter().filter(|it| !attributed.contains(it));
+            let mut noted = of_any.map(|(name, time)| (name, None, time)).chain(of_one);
+            noted.try_for_each(|(name, cluster, time)| {
+                let is_own = |later| {
+                    cluster.is_none() || self.maker(name, later).map(|it| it.cluster).as_deref() == cluster
+                };
                 ensure!(
-                    self.times(name)?.pop() >= Some(time),
+                    !is_wanted(name, cluster, time)
+                        || self.times(name)?.into_iter().any(|it| it == time || it > time && is_own(it)),
                     "{} is missing",
                     self.file_of(name, time).display()
                 );

@@ -3,7 +3,7 @@
 //! ```text
 //! format               its version, and what shows whether a key is the right one
 //! services/NAME/TIME   one backup: the service's particulars and cluster, and the chunk that leads to all its others
-//! latest               each service's last backup when a round ended, which shows if a copy of the folder lacks any
+//! latest               each service's last backup by each cluster when a round ended, which shows if a copy of the folder lacks any
 //! chunks/HA/HASH       a piece of any number of backups
 //! incoming/            what is being written, and a folder for each save or sweep that is under way
 //! lock                 shared by all who read or write, so that no chunk is swept from under them

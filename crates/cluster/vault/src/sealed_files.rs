@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use files::create_private_folder;
@@ -94,8 +95,26 @@ impl Unnamed<'_> {
     }
 
     /// It takes the place of any file of that name, and is on the disk when this returns.
-    pub fn name(mut self, path: &Path) -> Result<()> {
-        self.sync()?;
+    pub fn name(self, path: &Path) -> Result<()> {
+        Self::name_all(vec![(self, path.to_owned())])
+    }
+
+    /// The same for files of one folder, which wait for the disk together.
+    pub fn name_all(mut files: Vec<(Self, PathBuf)>) -> Result<()> {
+        let Some(((first, path), rest)) = files.split_first_mut() else { return Ok(()) };
+        let (folder, parent) = (first.folder, path.with_file_name(""));
+        thread::scope(|scope| {
+            let syncs =
+                rest.iter_mut().map(|(file, _)| thread::Builder::new().spawn_scoped(scope, || file.sync()));
+            let syncs = syncs.collect::<io::Result<Vec<_>>>()?;
+            first.sync()?;
+            syncs.into_iter().try_for_each(|it| it.join().expect("no sync panics").map(drop))
+        })?;
+        files.into_iter().try_for_each(|(file, path)| file.rename(&path))?;
+        sync(&parent).with_context(|| folder.unwritable())
+    }
+
+    fn rename(self, path: &Path) -> Result<()> {
         let (Self { folder, file, .. }, parent) = (self, path.parent().expect("it is in the folder"));
         let name = || {
             if !parent.try_exists()? {
@@ -108,8 +127,7 @@ impl Unnamed<'_> {
                     .take_while(|it| it.starts_with(&folder.path))
                     .try_for_each(sync)?;
             }
-            file.persist(path)?;
-            sync(parent)
+            file.persist(path).map(drop).map_err(io::Error::from)
         };
         name().with_context(|| folder.unwritable())
     }

@@ -228,12 +228,29 @@ fn a_copy_of_the_folder_that_lacks_a_services_last_backup_is_not_whole() {
     let (_, vault) = (rig.save(&image), rig.open());
     vault.note_latest().unwrap();
     let [_, last] = [(); 2].map(|()| rig.save(&image).time);
-    vault.forget_all_but(name(), 2).and_then(|()| vault.require_latest(|_, _| true)).unwrap();
+    vault.forget_all_but(name(), 2).and_then(|()| vault.require_latest(|_, _, _| true)).unwrap();
     vault.note_latest().unwrap();
     fs::remove_file(vault.file_of(name(), last)).unwrap();
     assert!(
-        vault.require_latest(|_, _| true).is_err() && vault.require_latest(|_, time| time < last).is_ok()
+        vault.require_latest(|_, _, _| true).is_err()
+            && vault.require_latest(|_, _, time| time < last).is_ok()
     );
+}
+
+#[test]
+fn a_later_backup_of_another_cluster_does_not_make_a_copy_of_the_folder_whole() {
+    let (rig, image) = (Rig::new(None), image_of(1));
+    let vault = rig.open();
+    let save = |cluster| {
+        let about = serde_json::json!({"id": 1, "cluster": cluster});
+        vault.save(name(), about, &mut &rig.export(&image)[..]).unwrap().time
+    };
+    let [_, last, _] = ["east", "east", "west"].map(save);
+    vault.note_latest().and_then(|()| vault.forget(name(), last)).unwrap();
+    assert!(vault.require_latest(|_, _, _| true).is_err());
+    vault.require_latest(|_, cluster, _| cluster == Some("west")).unwrap();
+    save("east");
+    vault.require_latest(|_, _, _| true).unwrap();
 }
 
 #[test]

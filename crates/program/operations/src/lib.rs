@@ -67,7 +67,7 @@ pub enum Operation {
         listing: Listing,
     },
     /// Makes a copy of another service into one of its own. Its connections and sessions end, and their peers,
-    /// who belong to the original, are told nothing.
+    /// who belong to the original, get no reset.
     Adopt {
         address: Ipv4Addr,
         hostname: String,

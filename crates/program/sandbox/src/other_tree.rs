@@ -1,11 +1,10 @@
 //! Taking a program to a cluster that has other system files: what its export must hold, and its import.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use image::{BlobStore, Image};
 use kernel::Kernel;
-use kernel::fs::Claimed;
+pub use kernel::fs::Claimed;
 use model::ProgramSpec;
 use state::{ContentHash, Format, StateVersion};
 
@@ -21,18 +20,10 @@ pub const CONTENTS_LOST: &str =
 pub const LINK_KEPT: &str = " stays the link that it was, since it leads to the program's files";
 
 /// The system files that the program has made its own, and that the image doesn't need yet. They are put in `blobs`.
-pub fn claimed_system_files(
-    program: &ProgramSpec,
-    blobs: &BlobStore,
-    image: &Image,
-) -> io::Result<BTreeSet<ContentHash>> {
-    let Some(tree) = tree_of(program, image) else { return Ok(BTreeSet::new()) };
+pub fn claimed_system_files(program: &ProgramSpec, blobs: &BlobStore, image: &Image) -> io::Result<Claimed> {
+    let Some(tree) = tree_of(program, image) else { return Ok(Claimed::default()) };
     let program = image::listing::unstow(program, blobs).map_err(io::Error::other)?;
-    let (.., claimed) = claim(&program, tree, blobs, image)?;
-    match claimed.lost.first() {
-        Some(path) => Err(io::Error::other(format!("can't read the system file that is now {path}"))),
-        None => Ok(claimed.blobs),
-    }
+    claim(&program, tree, blobs, image).map(|(.., claimed)| claimed)
 }
 
 /// Has an image that was just imported show `tree`, before its program goes on. `version` is the cluster's.

@@ -403,11 +403,16 @@ impl Stack {
         }
     }
 
-    /// Takes another address. Peers outside belong to the old one, so they are forgotten and told nothing.
+    /// Takes another address. Peers outside belong to the old one, so they are forgotten, and get no reset. If the address
+    /// is the same, each gets a keep-alive: its answer is reset if that comes here, and does no harm at the original.
     pub fn move_to(&mut self, now: Moment, address: Ipv4Addr) {
+        let is_orphan =
+            |it: &&Connection| address == self.address() && !it.route.is_internal() && !it.state.is_opening();
+        let orphans = Vec::from_iter(self.saved.connections.values().filter(is_orphan).copied());
         self.abort_all(now);
         self.saved.time_wait.clear();
         (self.outbox.packets, self.outbox.bytes) = (Vec::new(), 0);
+        orphans.iter().for_each(|it| self.outbox.push_segment(it.route, &it.keep_alive_of_orphan()));
         let old = std::mem::replace(&mut self.saved.config.address, address);
         let bound = self.saved.sockets.iter().filter(|(_, socket)| socket.local.ip() == old);
         for id in

@@ -319,3 +319,25 @@ fn a_service_that_began_without_a_tree_gets_one_while_it_runs() {
     machines.assert_sees("b", first, "old");
     assert!(!cluster.ok("logs reader").contains("starts again"));
 }
+
+#[test]
+fn an_import_that_would_lose_a_file_which_the_program_has_moved_is_refused_unless_that_is_accepted() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    machines.run_reader();
+    cluster.ok("exec reader -- busybox mv /opt/common /opt/moved");
+    cluster.ok("export reader whole");
+    let blobs = BlobStore::open(&cluster.scratch("blobs")).unwrap();
+    let (header, mut rest) =
+        image::bundle::open(fs::File::open(cluster.scratch("whole")).unwrap(), &blobs).unwrap();
+    std::io::copy(&mut rest, &mut fs::File::create(cluster.scratch("snapshot")).unwrap()).unwrap();
+    // As release 0.3 would have written it.
+    let mut export = image::snapshot::load(&[cluster.scratch("snapshot")]).unwrap().export(0);
+    let is_opened = |blob: &_| blobs.open_blob(*blob).unwrap().size() != COMMON_BYTES as u64;
+    export.take_blobs().into_iter().filter(is_opened).for_each(|blob| export.need_blob(blob));
+    let file = fs::File::create(cluster.scratch("earlier")).unwrap();
+    image::bundle::write(file, header.spec, header.tree, state::StateVersion(3), export, &blobs).unwrap();
+
+    cluster.refused("import copy earlier --refresh-system", "would lose them: /opt/moved");
+    cluster.refused("import copy whole --secret none", "understudy update copy");
+    cluster.ok("import copy earlier --refresh-system --accept-lost-files");
+}

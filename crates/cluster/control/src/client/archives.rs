@@ -2,8 +2,9 @@
 
 use std::io::Read;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use axum::http::Method;
 use futures::future::join_all;
 use serde::Serialize;
@@ -17,12 +18,17 @@ use crate::archiving::Listing;
 use crate::fleet::archives::Archive;
 use crate::fleet::{Fleet, Service};
 use crate::https::{Connection, Failure};
-use crate::time::Time;
+use crate::time::{Time, When};
+
+/// Another archive's point is taken in the place of a damaged one if it is no more than so much older.
+const STANDS_IN_FOR: Duration = Duration::from_secs(10);
+const NO_CLOCK: &str =
+    "an archive of release 0.4 doesn't tell its time: upgrade it, or give --at one that --list shows";
 
 /// One that an archive has chosen, and has yet to check.
 #[derive(Clone)]
 pub struct ArchivedPoint {
-    archive: (Identity, SocketAddr),
+    pub archive: (Identity, SocketAddr),
     origin: Option<Origin>,
     pub time: Time,
     pub particulars: Particulars,
@@ -43,26 +49,36 @@ impl Cluster {
         Ok((answers.into_iter().map(|((archive, _), listing)| (archive, listing)).collect(), failures))
     }
 
-    /// The last point at or before a time, if it is no more than ten seconds older. With no time, the latest.
-    pub async fn choose_point(
+    /// Each archive's last point at or before a time, if that is no more than ten seconds older, or with no time its latest.
+    /// The latest of them comes first, and the others may stand in for it.
+    pub async fn choose_points(
         &self,
         fleet: &Fleet,
         origin: Option<Origin>,
         name: ServiceName,
-        at: Option<Time>,
-    ) -> Result<ArchivedPoint> {
-        let (answers, failures) = self.ask_archives(fleet, origin, name, "choice", &at).await?;
+        at: Option<When>,
+    ) -> Result<Vec<ArchivedPoint>> {
+        let choose = async |archive, mut connection: Connection| {
+            let now = match (connection.call(Method::POST, &route(origin, name, "time"), &()).await, at) {
+                (Err(Failure::Refused(_)), Some(When::Ago(..))) => return Err(Failure::refused(NO_CLOCK)),
+                (Err(Failure::Refused(_)), _) => Time::now(),
+                (now, _) => now?,
+            };
+            let (asked, route) = (at.map(|it| it.by_clock(now)), route(origin, name, "choice"));
+            let (time, particulars) = connection.call(Method::POST, &route, &asked).await?;
+            // Two archives' clocks may differ.
+            Ok((asked.unwrap_or(now).since(time), ArchivedPoint { archive, origin, time, particulars }))
+        };
+        let (answers, failures) = require_one(fleet, self.talk_to_each_archive(fleet, origin, choose).await)?;
         // One that is silent may have a later point.
         if let Some(silence) = failures.into_iter().find(|it| at.is_none() && is_silence(it)) {
             return Err(silence.context("can't tell which point is the latest: name a time with --at"));
         }
-        let points = answers.into_iter().map(|(archive, (time, particulars))| ArchivedPoint {
-            archive,
-            origin,
-            time,
-            particulars,
-        });
-        points.max_by_key(|it| it.time).context("no archive has answered")
+        let mut offers = Vec::from_iter(answers.into_iter().map(|(_, offer)| offer));
+        offers.sort_by_key(|(age, _)| *age);
+        let (least, service) = (offers[0].0, offers[0].1.particulars.id);
+        offers.retain(|(age, it)| it.particulars.id == service && *age <= least + STANDS_IN_FOR);
+        Ok(offers.into_iter().map(|(_, point)| point).collect())
     }
 
     /// Has the archives take a point now, before a service's memory is given up. Gives its time, if it has `--archive`.
@@ -100,22 +116,12 @@ impl Cluster {
         question: &str,
         request: &impl Serialize,
     ) -> Result<Answers<T>> {
-        ensure!(
-            !fleet.archives.is_empty(),
-            "this cluster has no archive: name a folder of backups with --from, or see `understudy issue archive`"
-        );
-        let (answers, mut failures) =
-            self.ask_each_archive(fleet, origin, &route(origin, name, question), request).await;
-        match answers.is_empty() {
-            true => Err(failures
-                .drain(..)
-                .next()
-                .unwrap_or_else(|| anyhow!("that archive has just been revoked"))),
-            false => Ok((answers, failures)),
-        }
+        require_one(
+            fleet,
+            self.ask_each_archive(fleet, origin, &route(origin, name, question), request).await,
+        )
     }
 
-    /// With an `origin`, only the one that has its copies.
     pub(super) async fn ask_each_archive<T: DeserializeOwned>(
         &self,
         fleet: &Fleet,
@@ -123,13 +129,22 @@ impl Cluster {
         route: &str,
         request: &impl Serialize,
     ) -> Answers<T> {
+        let ask = async |_, mut connection: Connection| connection.call(Method::POST, route, request).await;
+        self.talk_to_each_archive(fleet, origin, ask).await
+    }
+
+    /// With an `origin`, only to the one that has its copies.
+    async fn talk_to_each_archive<T>(
+        &self,
+        fleet: &Fleet,
+        origin: Option<Origin>,
+        talk: impl AsyncFn((Identity, SocketAddr), Connection) -> Result<T, Failure>,
+    ) -> Answers<T> {
         let asked =
             fleet.archives.iter().filter(|(name, _)| origin.is_none_or(|it| it.archive.0.name() == *name));
         let ask = async |(name, archive): (&String, &Archive)| {
             let archive = (Identity::new(Role::Archive, name)?, archive.address);
-            let answer =
-                within(CALL_TIMEOUT, self.archive(archive).await?.call(Method::POST, route, request)).await;
-            anyhow::Ok((archive, answer?))
+            anyhow::Ok((archive, within(CALL_TIMEOUT, talk(archive, self.archive(archive).await?)).await?))
         };
         let (mut answers, mut failures) = (Vec::new(), Vec::new());
         for outcome in join_all(asked.map(ask)).await {
@@ -149,6 +164,19 @@ impl Cluster {
         let connect = async { Ok(Connection::open(&self.credentials, address, archive.dns_name()).await?) };
         let unreachable = |cause| anyhow!("can't reach the {archive} at {address}: {cause}").into();
         within(CONNECT_TIMEOUT, connect).await.map_err(unreachable)
+    }
+}
+
+fn require_one<T>(fleet: &Fleet, (answers, mut failures): Answers<T>) -> Result<Answers<T>> {
+    ensure!(
+        !fleet.archives.is_empty(),
+        "this cluster has no archive: name a folder of backups with --from, or see `understudy issue archive`"
+    );
+    match answers.is_empty() {
+        true => {
+            Err(failures.drain(..).next().unwrap_or_else(|| anyhow!("that archive has just been revoked")))
+        }
+        false => Ok((answers, failures)),
     }
 }
 

@@ -49,6 +49,12 @@ pub struct Particulars {
     /// Only a standby's points say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<crate::sites::Size>,
+    /// The site that could take it over, though it may have had `--standby none`. Release 0.4 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bond: Option<model::SiteName>,
+    /// Whether a point is known to have all that an export would. Those of release 0.4 may lack a database's tables.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_as_export: bool,
 }
 
 impl Cluster {
@@ -85,9 +91,11 @@ impl Cluster {
             is_unchanged(&opened.service) && is_unchanged(later.service(name)?),
             "it keeps being changed"
         );
-        let has_ended = [&survey, &later]
-            .iter()
-            .any(|it| !matches!(it.fleet.health(service).program(), ProgramState::Running { .. }));
+        // A staged service's sandbox runs nothing.
+        let has_ended = service.is_staged()
+            || [&survey, &later]
+                .iter()
+                .any(|it| !matches!(it.fleet.health(service).program(), ProgramState::Running { .. }));
         let details = if has_ended { None } else { self.primarys_details(&later.fleet, service).await };
         // One that is restarted again and again counts as running.
         let has_ended = if has_ended { Some(true) } else { details.as_ref().map(|it| it.has_just_ended) };
@@ -126,6 +134,8 @@ impl Cluster {
             restored_from: history.restored_from,
             cluster: Some(self.id()),
             size: None,
+            bond: service.bond(),
+            is_as_export: false,
         }
     }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::body::{Body, Bytes};
-use axum::http::Method;
 use futures::{Stream, TryStreamExt, stream};
 use image::BlobStore;
 use image::bundle::Header;
@@ -29,15 +28,21 @@ use crate::https::{Connection, Failure, body_from};
 /// How long an import may get no further. Its first node has a whole image to load and write.
 const STUCK_AFTER: Duration = Duration::from_secs(300);
 
+pub type OpenSnapshot = Box<dyn Fn() -> io::Result<Box<dyn Read + Send>> + Send>;
+
 /// An export that has been checked, and the service that is to go on from it.
 pub struct Import {
     pub name: ServiceName,
     pub address: Option<Ipv4Addr>,
+    /// If it is a copy of another cluster's service: the address of that one.
+    pub original: Option<Ipv4Addr>,
     pub reserve: u64,
     pub header: Header,
     /// It is read again if the service starts over.
-    pub snapshot: Box<dyn Fn() -> io::Result<Box<dyn Read + Send>> + Send>,
+    pub snapshot: OpenSnapshot,
     pub length: u64,
+    /// Whether it is known to have every system file that its program has made its own.
+    pub has_claimed_files: bool,
     pub restoration: Option<Restoration>,
 }
 
@@ -153,6 +158,11 @@ impl Cluster {
         blobs: &BlobStore,
         done: impl FnMut(Launched),
     ) -> Result<()> {
+        if let Some(Import { name, header, .. }) =
+            imports.iter().find(|it| it.header.spec.option_of_protocol_8().is_some())
+        {
+            self.require_saved_options(*name, &header.spec).await?;
+        }
         let admission = self.admission_of(imports);
         let imports = BTreeMap::from_iter(imports.iter().map(|it| (it.name, it)));
         let upload = async |founder: &mut Connection, service: &Service| {
@@ -176,12 +186,13 @@ impl Cluster {
 
     /// Fails if the cluster would refuse them. It changes nothing.
     pub async fn try_import(&self, imports: &[Import]) -> Result<()> {
-        self.decide(Method::POST, "/v1/trials", &self.admission_of(imports)).await
+        self.submit("/v1/trials", &self.admission_of(imports)).await
     }
 
     fn admission_of(&self, imports: &[Import]) -> Admission {
         let mut admission = Admission { is_import: true, ..self.new_admission() };
-        for &Import { name, address, reserve, ref header, ref restoration, .. } in imports {
+        for &Import { name, address, original, reserve, ref header, ref restoration, .. } in imports {
+            admission.originals.extend(original);
             let mut spec = header.spec.clone();
             if let Some(restoration) = restoration {
                 spec.program.cpu_features.clone_from(&restoration.asked_cpu);

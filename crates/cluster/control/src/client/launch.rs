@@ -109,7 +109,11 @@ impl Cluster {
         Ok(admission)
     }
 
-    async fn submit<T: serde::de::DeserializeOwned>(&self, path: &str, admission: &Admission) -> Result<T> {
+    pub(super) async fn submit<T: serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+        admission: &Admission,
+    ) -> Result<T> {
         let time = RETRY_FOR + TIME_TO_ADMIT * admission.services.len() as u32;
         let limit = CALL_TIMEOUT + TIME_TO_VET * admission.services.len() as u32;
         let call = async || self.control().await?.call(Method::POST, path, admission).await;
@@ -196,7 +200,7 @@ impl Cluster {
     ) -> Result<()> {
         let (mut refusals, mut running_since, mut copied) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let mut last_progress = Instant::now();
+        let (mut last_progress, mut held_since) = (Instant::now(), BTreeMap::new());
         while let Some(first) = waiting.first() {
             let scope = if waiting.len() == 1 { Scope::Service(first.name) } else { Scope::All };
             let Survey { fleet, control_plane_trouble } = self.survey(scope).await?;
@@ -237,6 +241,12 @@ impl Cluster {
                     continue;
                 };
                 let (status, health) = (ServiceStatus::of(&fleet, service), fleet.health(service));
+                let since = fleet
+                    .awaits_standby(service)
+                    .then(|| held_since.entry(name).or_insert(Some(Instant::now())));
+                if since.and_then(|it| it.take_if(|since| since.elapsed() > LONGEST_WARM_UP)).is_some() {
+                    (self.show_note)(name, &fleet.title_trouble(service).unwrap_or_default());
+                }
                 let (percent, moved) = (fleet.copied_percent(service), fleet.moved_mib(service));
                 let most = copied
                     .get(&name)

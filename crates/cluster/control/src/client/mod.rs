@@ -41,7 +41,7 @@ pub use archives::ArchivedPoint;
 use axum::http::Method;
 pub use backups::Particulars;
 pub use blobs::Stock;
-pub use exports::Import;
+pub use exports::{Import, OpenSnapshot};
 use futures::future::select_ok;
 pub use launch::{Launch, Launched};
 pub use logs::LogReader;

@@ -2,17 +2,18 @@
 //!
 //! It needs the control plane only to learn where replicas are. Which of them is the primary, it finds out by asking.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use axum::http::Method;
-use futures::FutureExt;
 use futures::future::join;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::Serialize;
-use state::ContentHash;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use wire::witness::Position;
 use wire::{Credentials, Identity, NodeId};
 
@@ -24,7 +25,8 @@ use crate::fleet::{Fleet, Service};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
 
-/// For each call, and for a backup to learn of a commit. A failover is over by then, so another try does better.
+/// For each call, and for a backup to learn of a commit, unless the service is known to take longer. A failover is over
+/// by then, so another try does better.
 const PATIENCE: Duration = Duration::from_secs(2);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 const IDLE_AFTER: Duration = Duration::from_millis(50);
@@ -55,17 +57,17 @@ impl Cluster {
 
     /// `requests` is given the first commit. It gives one to ask with at first, one for when no backup has taken that, and for
     /// how long the contents may pause.
-    /// The backup that is `preferred` is asked first: it knows best what has changed.
+    /// The backup that is `preferred` is asked first: it knows best what has changed. Commits get `extra` time.
     pub async fn open_point<R: Serialize>(
         &self,
         (fleet, service): (&Fleet, &Service),
-        preferred: Option<NodeId>,
+        (preferred, extra): (Option<NodeId>, Duration),
         requests: impl FnOnce(Position) -> ([R; 2], Duration),
     ) -> Result<OpenedPoint> {
-        let route = format!("/v1/replicas/{}/point", service.id);
+        let (route, patience) = (format!("/v1/replicas/{}/point", service.id), PATIENCE + extra);
         let commit = async |node| {
             let mut agent = self.agent(fleet, node).await?;
-            let position: Position = within(PATIENCE, agent.get(&route)).await?;
+            let position: Position = within(patience, agent.get(&route)).await?;
             Ok((node, agent, position))
         };
         let asks = service.holders().map(|node| commit(node).map(move |answer| (node, answer)));
@@ -77,54 +79,58 @@ impl Cluster {
 
         let mut backups = Vec::from_iter(service.holders().filter(|node| *node != primary));
         backups.sort_by_cached_key(|node| (Some(*node) != preferred, rand::random::<u8>()));
-        let mut sending = pin!(self.first_to_send(fleet, backups, &route, requests));
+        let mut sending = pin!(self.first_to_send(fleet, backups, &route, requests, patience));
         let (backup, body) = match timeout(IDLE_AFTER, &mut sending).await {
             Ok(sent) => sent,
             // A backup learns of a commit from the next epoch, which an idle service doesn't cut.
-            Err(_) => join(sending, within(PATIENCE, agent.get::<Position>(&route))).await.0,
+            Err(_) => join(sending, within(patience, agent.get::<Position>(&route))).await.0,
         }?;
         let opened = Instant::now();
-        let witnessed: Position = within(PATIENCE, agent.get(&route)).await?;
+        let witnessed: Position = within(patience, agent.get(&route)).await?;
         ensure!(witnessed.term == before.term, "its primary keeps changing");
         Ok(OpenedPoint { backup, opened, witnessed, contents: Box::new(reader(backup, body, pause)) })
     }
 
-    /// One that can't be reached is left out, and one that is behind is asked again.
+    /// One that can't be reached holds up no other, and one that is behind is asked again.
     async fn first_to_send(
         &self,
         fleet: &Fleet,
         backups: Vec<NodeId>,
         route: &str,
         requests: [Vec<u8>; 2],
+        patience: Duration,
     ) -> Result<(NodeId, axum::body::Body), Failure> {
-        let mut agents = Vec::from_iter(backups.into_iter().map(|node| (node, None::<Connection>)));
-        let (began, mut trouble) = (Instant::now(), Failure::refused("it has no backup"));
-        while !agents.is_empty() && began.elapsed() < PATIENCE {
-            let request = &requests[usize::from(began.elapsed() > PATIENCE / 4)];
-            for (node, agent) in std::mem::take(&mut agents) {
-                let opening =
-                    async { if let Some(agent) = agent { Ok(agent) } else { self.agent(fleet, node).await } };
-                let Ok(mut agent) = opening.await.map_err(|failure| trouble = failure) else { continue };
+        let connect = async |(rank, node)| (rank, node, self.agent(fleet, node).await);
+        let mut connecting = FuturesUnordered::from_iter(backups.into_iter().enumerate().map(connect));
+        let (began, mut agents) = (Instant::now(), BTreeMap::new());
+        let mut trouble = Failure::refused("it has no backup");
+        while agents.len() + connecting.len() > 0 && began.elapsed() < patience {
+            let next_try = Instant::now() + CATCH_UP_POLL;
+            while let Ok(Some((rank, node, agent))) = timeout_at(next_try, connecting.next()).await {
+                agents.extend(agent.map(|agent| (rank, (node, agent))).map_err(|failure| trouble = failure));
+            }
+            let request = &requests[usize::from(began.elapsed() > patience / 4)];
+            for (node, agent) in agents.values_mut() {
                 match within(PATIENCE, agent.send(Method::POST, route, request.clone().into())).await {
-                    Ok(body) => return Ok((node, body)),
+                    Ok(body) => return Ok((*node, body)),
                     Err(failure) => trouble = failure,
                 }
-                agents.push((node, Some(agent)));
             }
-            sleep(CATCH_UP_POLL).await;
+            sleep_until(next_try).await;
         }
         Err(trouble)
     }
 
-    /// One of the base files that a point from that node needs. Another thread must read it, before the next.
-    pub async fn open_blob_of_point(
+    /// Base files that a point from that node needs, as its `route` gives those that are `wanted`. Another thread must read
+    /// them, before the next.
+    pub async fn open_for_point<T: Serialize>(
         &self,
         (fleet, service): (&Fleet, &Service),
         (node, agent): (NodeId, &mut Option<Connection>),
-        blob: ContentHash,
-    ) -> Result<impl Read + Send + use<>> {
+        (route, wanted): (&str, T),
+    ) -> Result<impl Read + Send + use<T>> {
         let (route, request) =
-            (format!("/v1/replicas/{}/point/blob", service.id), serde_json::to_vec(&blob)?);
+            (format!("/v1/replicas/{}/point/{route}", service.id), serde_json::to_vec(&wanted)?);
         let agent = match agent {
             Some(agent) => agent,
             None => agent.insert(self.agent(fleet, node).await?),

@@ -91,10 +91,17 @@ impl Cluster {
         self.ask_about(origin, &format!("histories/{name}/fence"), &()).await
     }
 
-    /// The service is live here, so its copy may expire.
-    pub async fn finish_takeover(&self, origin: Origin, name: ServiceName) -> Result<()> {
+    /// The services are live here, so their copies may expire.
+    pub async fn finish_takeovers(
+        &self,
+        origin: Origin,
+        names: impl Iterator<Item = ServiceName>,
+    ) -> Result<()> {
         stops::pass(Point::TakeoverLive);
-        self.ask_about(origin, &format!("histories/{name}/end"), &()).await
+        for name in names {
+            self.ask_about::<()>(origin, &format!("histories/{name}/end"), &()).await?;
+        }
+        Ok(())
     }
 
     /// By their [keys](Ledger::key).

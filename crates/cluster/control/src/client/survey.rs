@@ -344,7 +344,7 @@ impl Cluster {
 
     /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.
     async fn survey_nodes(&self) -> Option<Fleet> {
-        let mut fleet: Fleet = self.roster_file().load().ok()??;
+        let mut fleet = Fleet { is_from_nodes: true, ..self.roster_file().load().ok()?? };
         let answers = self.ask(&fleet, fleet.nodes.keys().copied().collect(), |_| ANSWER_TIMEOUT).await;
         let claims = answers.iter().flat_map(|(node, it)| it.services.iter().map(|service| (*node, service)));
         fleet.services = piece_together(&self.credentials, claims);

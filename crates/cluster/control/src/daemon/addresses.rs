@@ -9,11 +9,15 @@ use records::Machine;
 use wire::{GatewayId, NodeId, ServiceName};
 
 use super::api::Api;
+use super::elsewhere::Elsewhere;
 use super::mirror::Mirror;
 use super::networks;
 use crate::api::Admission;
 use crate::fleet::FEWEST_COPIES;
 use crate::fleet::ahead::ADVICE;
+
+/// Another cluster gives out its addresses in a row too, so those that follow its services' are left to it.
+const LEFT_TO_OTHERS: u32 = 256;
 
 /// Those who say that one address belongs to a service which etcd lacks.
 #[derive(Default)]
@@ -143,7 +147,7 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    pub fn new(mirror: &Mirror, admission: &Admission, api: &Api) -> Self {
+    pub fn new(mirror: &Mirror, admission: &Admission, api: &Api, elsewhere: &Elsewhere) -> Self {
         let (network, further) = (api.service_network, mirror.networks.keys().copied().collect());
         let machines = networks::machines(api, &mirror.fleet);
         let taken = BTreeMap::from_iter(mirror.fleet.services.values().map(|it| (it.address, it.name)));
@@ -154,18 +158,29 @@ impl Addresses {
         let seen = BTreeSet::from_iter(unheard_of.map(|(_, address)| *address));
         // It goes round the network, so that a removed service's address rests for as long as it can. The first
         // addresses are the likeliest to be those of services that a lost etcd has never heard of.
-        let last = mirror.plan.last_address.or_else(|| {
+        let foreign = BTreeSet::from_iter(elsewhere.addresses().chain(admission.originals.iter().copied()));
+        let is_shared = elsewhere.has_origins || !admission.originals.is_empty();
+        let is_near_foreign = |address: &Ipv4Addr| {
+            let distance = |other: &Ipv4Addr| other.to_bits().abs_diff(address.to_bits());
+            let neighbours =
+                foreign.range(..address).next_back().into_iter().chain(foreign.range(address..).next());
+            is_shared && neighbours.map(distance).any(|it| it < LEFT_TO_OTHERS)
+        };
+        let last = mirror.plan.last_address.filter(|it| !is_near_foreign(it)).or_else(|| {
             let is_lost = !mirror.plan.is_whole && !admission.is_first;
-            is_lost.then(|| any_address(network))?
+            (is_lost || is_shared).then(|| any_address(network))?
         });
         let mut free = Vec::from_iter(network.hosts().filter(|it| {
             !(taken.contains_key(it)
                 || chosen.contains(it)
+                || foreign.contains(it)
                 || routed.contains_key(it)
                 || claimed.get(it).is_some_and(Claimants::are_believed))
         }));
         // A claim that is not believed may yet be true, so its address goes last.
-        free.sort_by_cached_key(|it| (claimed.contains_key(it) || seen.contains(it), Some(*it) <= last));
+        free.sort_by_cached_key(|it| {
+            (claimed.contains_key(it) || seen.contains(it), is_near_foreign(it), Some(*it) <= last)
+        });
         Self { network, further, machines, taken, claimed, free: free.into_iter() }
     }
 

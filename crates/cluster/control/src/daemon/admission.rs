@@ -3,6 +3,7 @@
 use super::addresses::{self, Addresses};
 use super::api::Api;
 use super::changes::Changes;
+use super::elsewhere::{Elsewhere, Starter};
 use super::mirror::Mirror;
 use super::recovery;
 use super::view::PATIENCE;
@@ -19,7 +20,7 @@ use model::{Intent, RecordState};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use tokio::time::timeout;
-use wire::ServiceId;
+use wire::{Credentials, ServiceId};
 
 /// While a decision is made, the daemon renews no lease, and any other daemon's decision voids it.
 const PLACED_AT_ONCE: usize = 100;
@@ -40,7 +41,12 @@ pub async fn try_out(State(api): State<Api>, Json(admission): Json<Admission>) -
 async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<Service>, Failure> {
     let view = api.view().await?;
     let (mut mirror, network) = (view.mirror.clone(), api.service_network);
-    let is_clear = |mirror: &Mirror| addresses::awaited(mirror, admission, network).is_none();
+    // A standby that is in touch lets go of a removed service within moments.
+    let own = &view.credentials;
+    let is_clear = |mirror: &Mirror| {
+        addresses::awaited(mirror, admission, network).is_none()
+            && Elsewhere::new(mirror, own).lets_in(admission)
+    };
     let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
     let all = &admission.services[..];
     let placed = {
@@ -50,7 +56,8 @@ async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<
     };
     // If one is refused, none is placed.
     if is_trial || all.len() > PLACED_AT_ONCE && placed == 0 {
-        let vetted = view.rehearse(|mirror, changes| place(admission, all, mirror, api, changes)).await?;
+        let vetted =
+            view.rehearse(|mirror, changes| place(admission, all, mirror, (api, own), changes)).await?;
         if is_trial {
             return Ok(vetted);
         }
@@ -59,7 +66,7 @@ async fn decide(api: &Api, admission: &Admission, is_trial: bool) -> Result<Vec<
     loop {
         end = all.len().min(end + PLACED_AT_ONCE);
         let part = &all[admitted.len()..end];
-        match view.change(None, |mirror, changes| place(admission, part, mirror, api, changes)).await {
+        match view.change(None, |mirror, changes| place(admission, part, mirror, (api, own), changes)).await {
             // The fleet has changed since all were vetted.
             Err(Failure::Refused(why)) if !admitted.is_empty() => {
                 let count = admitted.len();
@@ -92,7 +99,7 @@ fn place(
     admission: &Admission,
     part: &[Wanted],
     mirror @ Mirror { fleet, registry, .. }: &Mirror,
-    api: &Api,
+    (api, own): (&Api, &Credentials),
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
     changes.plan.is_whole |= admission.is_first;
@@ -104,7 +111,8 @@ fn place(
     // Each takes a look at every node.
     let mut cpus = BTreeMap::new();
     let awaited = addresses::awaited(mirror, admission, api.service_network);
-    let mut addresses = Addresses::new(mirror, admission, api);
+    let elsewhere = Elsewhere::new(mirror, own);
+    let mut addresses = Addresses::new(mirror, admission, api, &elsewhere);
     let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));
     let lost_names = BTreeSet::from_iter(lost.map(|it| it.name));
     let placed_as = placed_earlier(fleet, admission);
@@ -137,11 +145,23 @@ fn place(
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
+        Starter::of(admission, wanted)
+            .map_or(Ok(()), |it| elsewhere.require_free(it))
+            .map_err(Failure::Refused)?;
+        for &site in restoration.iter().flat_map(|it| &it.standbys) {
+            elsewhere.require_heard(*name, contents.standby, site).map_err(Failure::Refused)?;
+        }
         let former_standby = fleet.rebind(*name, old, contents.standby).map_err(Failure::Refused)?;
         let takeover = restoration.and_then(|it| it.takeover);
         takeover
             .map_or(Ok(()), |it| mirror.ledger(it.site, *name).admit(*name, it))
             .map_err(Failure::Refused)?;
+        if takeover.is_some_and(|it| it.is_repeat) && !changes.plan.is_whole {
+            return Err(Failure::Refused(format!(
+                "an earlier takeover of {name} may have gone live, and etcd may have lost that: bring all nodes back, run \
+                 `understudy reclaim`, and try again"
+            )));
+        }
         fleet.require_known_options(*name, contents).map_err(Failure::Refused)?;
         fleet.require_site(*name, contents.standby).map_err(Failure::Refused)?;
         if contents.program.is_staged {
@@ -165,6 +185,9 @@ fn place(
                 Ok(placement)
             })
             .map_err(|why: Refusal| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
+        if let Some(old) = old.filter(|_| contents.standby.or(former_standby).is_some()) {
+            recovery::keep_cleared_nodes(fleet, old, &cpu, &mut placement);
+        }
         (placement.standing.state, placement.standing.is_import) =
             (RecordState::Pending, admission.is_import);
         placement.standing.is_staged = contents.program.is_staged;

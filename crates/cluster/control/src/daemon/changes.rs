@@ -107,7 +107,8 @@ impl Changes {
     }
 
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
-        self.step(Self::removal_of(service, None));
+        let parting = fleet.parting_of(service).map(|it| put(&keys::PARTINGS.key(service.id), &it));
+        self.step(Self::removal_of(service, None).into_iter().chain(parting).collect());
         if !service.is_pending() {
             self.delete(&keys::BACKUPS.key(service.name));
         }

@@ -5,7 +5,7 @@ use super::commands::Commands;
 use crate::compat::v1::Stored;
 use crate::fleet::{Fleet, Service};
 use crate::reporting;
-use crate::sites::Ledger;
+use crate::sites::{Ledger, Parting, Titles};
 use crate::store::{Change, Revision, keys};
 use anyhow::{Result, ensure};
 use records::{Claim, Digest, Fence, Machine, RecordState, Registry, Tombstone, Verdict, merge};
@@ -41,6 +41,9 @@ pub struct Mirror {
     pub networks: BTreeMap<ipnet::Ipv4Net, ()>,
     pub backups: BTreeMap<wire::ServiceName, crate::api::LastBackup>,
     pub takeovers: BTreeMap<String, Ledger>,
+    pub partings: BTreeMap<ServiceId, Parting>,
+    /// By archive.
+    pub origins: BTreeMap<String, BTreeMap<model::SiteName, Titles>>,
     pub commands: Commands,
 }
 
@@ -60,6 +63,8 @@ impl Mirror {
         change.apply(keys::TAKEN.0, &mut fleet.taken)?;
         change.apply(keys::SITES.0, &mut fleet.sites)?;
         change.apply(keys::TAKEOVERS.0, &mut self.takeovers)?;
+        change.apply(keys::PARTINGS.0, &mut self.partings)?;
+        change.apply(keys::ORIGINS.0, &mut self.origins)?;
         change.apply(keys::BACKUPS.0, &mut self.backups)?;
         change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {

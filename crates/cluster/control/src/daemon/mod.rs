@@ -14,6 +14,7 @@ mod changes;
 mod commands;
 mod confirmations;
 mod controller;
+mod elsewhere;
 mod founding;
 mod history;
 mod holders;

@@ -21,7 +21,7 @@ use super::lookout::{self, Majority};
 use super::mirror::Mirror;
 use super::missed::Inquiries;
 use crate::fleet::parts::Parts;
-use crate::fleet::{CommandId, Fleet, Members, NodeState, Service};
+use crate::fleet::{CommandId, CpuFeatures, Fleet, Members, NodeState, Placement, Service};
 use crate::https::Failure;
 use crate::placement::Planner;
 
@@ -91,8 +91,26 @@ pub fn require_fence(fleet: &Fleet, parts: &Parts, old: &Service) -> Result<(), 
              bring one back, or if that is off for good, run `understudy forget gateway {gateway}`",
             old.name
         ))),
+        _ if fleet.awaits_standby(old) => Err(Failure::Refused(format!(
+            "{} goes on as it is, since its successor could not go live either. It {}",
+            old.name,
+            fleet.title_trouble(old).unwrap_or_default()
+        ))),
         _ => Ok(()),
     }
+}
+
+/// Only the old service's nodes know that its standby has not taken it over, and that site may be out of reach. So they
+/// take the seats of others in the successor, as far as they can.
+pub fn keep_cleared_nodes(fleet: &Fleet, old: &Service, cpu: &CpuFeatures, placement: &mut Placement) {
+    let can_stay = |node: &NodeId| is_fit(fleet, *node) && fleet.nodes[node].can_show(cpu);
+    let mut members = Vec::from_iter(old.placement.members.into_iter().filter(can_stay));
+    let others = Vec::from_iter(placement.members.into_iter().filter(|it| !members.contains(it)));
+    members.extend(others);
+    let count = placement.members.len();
+    placement.members.copy_from_slice(&members[..count]);
+    (placement.hand_to, placement.addresses) =
+        (Some(members[0]), fleet.addresses(placement.members.into_iter()));
 }
 
 pub fn suspend_for_restore(old: &Service, successor: &Service) -> Service {
@@ -128,6 +146,8 @@ pub fn advance(
     }) {
         _ if majority == Majority::Heard => Step::Resume(service.record().next(RecordState::Live)),
         Step::Commit(_) if majority == Majority::Unknown => return,
+        // Until then the old service can go on.
+        Step::Commit(_) if successor.is_some_and(|new| would_hold(fleet, service, new)) => return,
         step => step,
     };
     match step.clone() {
@@ -165,6 +185,11 @@ pub fn advance(
         }
     }
     tracing::info!(service = %service.name, "recovery: {step}");
+}
+
+/// Whether a restore's successor would wait for its standby, and the service that it replaces would not.
+fn would_hold(fleet: &Fleet, old: &Service, new: &Service) -> bool {
+    old.history.restore.is_some() && new.bond().is_some() && fleet.is_cleared(old) && !fleet.is_cleared(new)
 }
 
 /// Whether it is a successor whose recovery has been given up.
@@ -280,6 +305,9 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
                 Members::Five(_) => "three machines, and room on their disks",
             };
             format!("recovery needs {needs}: bring back, add or undrain a node")
+        }
+        (None, Some(new)) if would_hold(fleet, service, new) => {
+            "its restore waits for its standby to say that it has not taken it over".to_owned()
         }
         _ if service.history.restore.is_some() => "being restored from a backup".to_owned(),
         (Some(Awaited::Successor), Some(new)) => explain_copying(fleet, service, new),

@@ -9,6 +9,7 @@ use model::{RecordState, Replicas, ServiceId, ServiceSpec};
 
 use super::api::Api;
 use super::changes::Changes;
+use super::elsewhere::{Elsewhere, Starter};
 use super::mirror::Mirror;
 use crate::api::{Change, Course, Revision, check_fixed_options, check_known_options};
 use crate::fleet::{History, Placement, Service, SpecDigest};
@@ -46,6 +47,11 @@ pub async fn revise(
             let current = current.as_ref().filter(|_| Some(&service.spec) == digest.as_ref());
             if matches!(revision.change, Change::Stage) {
                 api.parts.borrow().with_gateways(&mirror.fleet.gateways).require_staging(service.name)?;
+            }
+            if matches!(revision.change, Change::Start) && service.is_staged() && !service.is_withdrawn {
+                let &Service { name, address, standby, .. } = service;
+                let starter = Starter { name, address: Some(address), standby, is_takeover: false };
+                Elsewhere::new(mirror, &view.credentials).require_free(starter).map_err(Failure::Refused)?;
             }
             apply(mirror, service, current, &revision, changes).map(Some)
         }

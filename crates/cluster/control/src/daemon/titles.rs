@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use model::{RecordState, SiteName};
-use wire::Credentials;
+use wire::{Credentials, ServiceId};
 
 use super::changes::Changes;
 use super::mirror::Mirror;
@@ -11,6 +11,7 @@ use super::view::View;
 use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
 use crate::placement::MOST_CHANGES;
+use crate::sites::Parting;
 use crate::store::{self, keys};
 use crate::titles::{Duties, Releases, Report};
 
@@ -53,14 +54,20 @@ pub async fn exchange(
             for service in leaving(mirror, site).filter(is_released).take(MOST_CHANGES) {
                 changes.put_service(fleet, &unbound(service));
             }
+            let parted = partings(mirror, site).filter(|(id, _)| released.get(id) == Some(&u64::MAX));
+            parted.take(MOST_CHANGES).for_each(|(id, _)| changes.delete(&keys::PARTINGS.key(id)));
             Ok(())
         });
         noted.await?;
     }
     let mirror = view.mirror.borrow();
+    let mut releases = BTreeMap::from_iter(leaving(&mirror, site).map(|it| (it.name, releases_of(it))));
+    for (id, Parting { name, replaced, .. }) in partings(&mirror, site) {
+        releases.entry(*name).or_default().extend(replaced.iter().chain([id]).map(|id| (*id, u64::MAX)));
+    }
     Ok(Duties {
         agents: BTreeMap::from_iter(mirror.fleet.nodes.iter().map(|(name, node)| (*name, node.agent))),
-        releases: leaving(&mirror, site).map(|it| (it.name, releases_of(it))).collect(),
+        releases,
     })
 }
 
@@ -72,6 +79,12 @@ fn releases_of(service: &Service) -> Releases {
 
 fn leaving(mirror: &Mirror, site: SiteName) -> impl Iterator<Item = &Service> {
     mirror.fleet.services.values().filter(move |it| it.former_standby == Some(site) && may_change(mirror, it))
+}
+
+/// A service may outlive the removal of an older record.
+fn partings(mirror: &Mirror, site: SiteName) -> impl Iterator<Item = (&ServiceId, &Parting)> {
+    let is_gone = |id| !mirror.fleet.services.contains_key(id) && !mirror.fleet.ahead.contains_key(id);
+    mirror.partings.iter().filter(move |(id, it)| it.site == site && is_gone(*id))
 }
 
 fn may_change(mirror: &Mirror, service: &Service) -> bool {
@@ -103,6 +116,11 @@ pub fn review(mirror @ Mirror { fleet, .. }: &Mirror, own: &Credentials, changes
                 .map(|_| unbound(service))
         }
     };
+    let is_void = |(id, parting): &(&ServiceId, &Parting)| {
+        fleet.services.contains_key(id) || own.revoked().contains(parting.site.into())
+    };
+    let void = mirror.partings.iter().filter(is_void).take(MOST_CHANGES);
+    void.for_each(|(id, _)| changes.delete(&keys::PARTINGS.key(id)));
     let bound = fleet.services.values().filter(|it| it.bond().is_some() || it.is_withdrawn);
     let due = Vec::from_iter(bound.filter(|it| may_change(mirror, it)).filter_map(next).take(MOST_CHANGES));
     due.iter().for_each(|service| changes.put_service(fleet, service));

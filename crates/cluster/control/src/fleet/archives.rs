@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::ServiceId;
+use wire::{ServiceId, ServiceName};
 
 use super::{Fleet, Service};
 use crate::time::Time;
@@ -27,7 +27,18 @@ pub type Behind = BTreeMap<String, BTreeSet<ServiceId>>;
 impl Fleet {
     /// Why a service that is to be archived gets no points just now, in words.
     pub fn archive_trouble(&self, service: &Service, now: Time) -> Option<String> {
-        service.archive.and_then(|_| self.trouble_of_archived(service.id, now))
+        service
+            .archive
+            .filter(|_| !self.is_from_nodes)
+            .and_then(|_| self.trouble_of_archived(service.id, now))
+    }
+
+    /// The names of the services that etcd has lost, and of which one of these has no recent point.
+    pub fn lost_and_behind<'a>(&self, archives: impl Iterator<Item = &'a Archive>) -> BTreeSet<ServiceName> {
+        let behind = archives.flat_map(|it| it.behind.values().flatten());
+        let lost = behind.filter(|id| !self.services.contains_key(id)).filter_map(|id| self.ahead.get(id));
+        let names = lost.flat_map(|ahead| ahead.values().map(|held| held.name));
+        names.filter(|name| self.service_named(*name).is_none()).collect()
     }
 
     fn trouble_of_archived(&self, service: ServiceId, now: Time) -> Option<String> {

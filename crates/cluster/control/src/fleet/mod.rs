@@ -91,6 +91,9 @@ pub struct Fleet {
     /// In a survey: the names that more than one service may rightly have.
     #[serde(skip)]
     pub contested: BTreeMap<ServiceName, Bearers>,
+    /// In a survey: whether no control daemon has answered, so that nothing is known of archives and sites.
+    #[serde(skip)]
+    pub is_from_nodes: bool,
 }
 
 /// The services that have one name, each with its members.
@@ -193,7 +196,7 @@ impl Fleet {
         };
         let narrow_site = |(&name, site): (&model::SiteName, &sites::Site)| {
             let copies = services.keys().filter_map(|id| Some((*id, *site.copies.get(id)?)));
-            (name, sites::Site { archive: site.archive.clone(), copies: copies.collect() })
+            (name, sites::Site { archive: site.archive.clone(), copies: copies.collect(), claims: [].into() })
         };
         let disputes = self.disputes.iter().filter(|(id, _)| is_kept(id));
         Self {
@@ -222,6 +225,7 @@ impl Fleet {
             unconfirmed: self.unconfirmed.clone(),
             partly_heard: self.partly_heard.clone(),
             contested: self.contested.clone(),
+            is_from_nodes: self.is_from_nodes,
         }
     }
 

@@ -1,6 +1,6 @@
 //! The other clusters that keep standby copies of this one's services, as each has last reported itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::SiteName;
@@ -9,6 +9,7 @@ use wire::{ServiceId, ServiceName};
 
 use super::archives::{Archive, Behind};
 use super::{Fleet, Service};
+use crate::sites::Titles;
 use crate::time::Time;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub struct Site {
     pub archive: Option<Archive>,
     /// Each copy has all that clients were told until then, by the clock of a control daemon.
     pub copies: BTreeMap<ServiceId, Time>,
+    /// See [`crate::titles::Report::claims`]. Only control daemons have these.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub claims: Titles,
 }
 
 impl Site {
@@ -36,9 +40,12 @@ impl Site {
 impl Fleet {
     /// Why a service's standby gets no points just now, in words.
     pub fn standby_trouble(&self, service: &Service, now: Time) -> Option<String> {
-        let name = service.standby.filter(|_| !self.is_taken(service))?;
+        let name = service.standby.filter(|_| !self.is_taken(service) && !self.is_from_nodes)?;
         match self.sites.get(&name) {
             Some(site) => site.trouble(name, Some(service.id), now),
+            None if self.is_behind_on(service.id) => {
+                Some(format!("the standby {name} has not been heard since etcd went back"))
+            }
             None => Some(format!("its standby {name} is no site of this cluster: give it another --standby")),
         }
     }

@@ -4,6 +4,7 @@
 use model::{ServiceName, SiteName, StandbyHold};
 
 use super::{Fleet, Service};
+use crate::sites::Parting;
 
 impl Service {
     /// The site that may take it over.
@@ -17,7 +18,7 @@ impl Fleet {
         service.holders().filter_map(|node| self.reports.get(&node)?.get(&service.id)?.replica.standby_hold)
     }
 
-    fn is_marked(&self, site: SiteName, name: ServiceName) -> bool {
+    pub fn is_marked(&self, site: SiteName, name: ServiceName) -> bool {
         self.taken.get(&site).is_some_and(|names| names.contains(&name))
     }
 
@@ -38,6 +39,13 @@ impl Fleet {
         !self.is_heard_to_be_taken(service)
             && !self.health(service).is_serving()
             && self.holds_for_standby(service).next().is_some()
+    }
+
+    /// Whether a majority of its replicas say that no standby holds them back.
+    pub fn is_cleared(&self, service: &Service) -> bool {
+        let report = |node| self.reports.get(&node)?.get(&service.id);
+        let is_cleared = |node| report(node).is_some_and(|it| it.replica.standby_hold.is_none());
+        service.placement.members.are_most(is_cleared)
     }
 
     pub fn require_untaken(&self, service: &Service) -> Result<(), String> {
@@ -67,6 +75,14 @@ impl Fleet {
             )),
             _ => Ok(None),
         }
+    }
+
+    /// What is left of a service after its removal, unless no standby can have a point of it.
+    pub fn parting_of(&self, service @ &Service { name, address, .. }: &Service) -> Option<Parting> {
+        let may_have_joined = |site: &SiteName| self.sites.get(site).is_none_or(|it| it.archive.is_some());
+        let site = service.bond().filter(|site| may_have_joined(site) && !service.is_pending())?;
+        let replaced = service.placement.standing.replaces.keys().copied().collect();
+        Some(Parting { site, name, address, replaced })
     }
 
     /// What its standby has to do with its state, in words.

@@ -155,6 +155,8 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
             let (peer, stream) = identify(&acceptor, stream).await?;
             let routes = match (peer.role(), for_members) {
                 (Role::Admin, _) => {
+                    // What it has asked for may hold a turn.
+                    notice_silence(stream.get_ref().0)?;
                     let from = from?;
                     all.layer(middleware::from_fn(move |request, next| audit::log(peer, from, request, next)))
                 }

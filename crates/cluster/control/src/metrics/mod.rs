@@ -166,9 +166,13 @@ pub fn of_control(
     let intervals =
         backups.map(|(labels, it)| (labels, Gauge(it.every.map_or(DAY, |every| every.as_secs()))));
     scrape.add("service_backup_interval_seconds", "Its `backup --every`, or else a day.", intervals);
+    let lapse = |name: ServiceName| (vec![("service", name.to_string())], flag(true));
     let lapses = services.iter().map(|it| (labels(it), flag(it.archive_trouble.is_some())));
+    let lapses = lapses.chain(fleet.lost_and_behind(fleet.archives.values()).into_iter().map(lapse));
     scrape.add("service_archive_behind", "Whether it has `--archive`, and gets no points.", lapses);
     let lapses = services.iter().map(|it| (labels(it), flag(it.standby_trouble.is_some())));
+    let standbys = fleet.sites.values().filter_map(|it| it.archive.as_ref());
+    let lapses = lapses.chain(fleet.lost_and_behind(standbys).into_iter().map(lapse));
     scrape.add("service_standby_behind", "Whether it has `--standby`, and that site gets no points.", lapses);
     let ages = services.iter().filter_map(|it| Some((labels(it), Gauge(it.standby_age_seconds?))));
     scrape.add("service_standby_age_seconds", "The age of its standby's copy, if that has one.", ages);

@@ -41,6 +41,10 @@ pub const TAKEN: Folder = Folder("understudy/fleet/taken/");
 pub const SITES: Folder = Folder("understudy/fleet/sites/");
 /// The [ledgers](crate::sites::Ledger) of what this cluster has taken over.
 pub const TAKEOVERS: Folder = Folder("understudy/fleet/takeovers/");
+/// By archive: the names and addresses of the other sites' services that it keeps copies of.
+pub const ORIGINS: Folder = Folder("understudy/fleet/origins/");
+/// By id: the [removed services](crate::sites::Parting) that a standby could still take over.
+pub const PARTINGS: Folder = Folder("understudy/fleet/partings/");
 pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
 pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");

@@ -41,6 +41,7 @@ pub fn routes(agent: Agent) -> Routes {
     let for_archives = Router::new()
         .route("/v1/replicas/{id}/point", get(commit_for_point).post(point))
         .route("/v1/replicas/{id}/point/blob", post(blob_of_point))
+        .route("/v1/replicas/{id}/point/blobs", post(blobs_of_point))
         .route(titles::ROUTE, post(clearances))
         .with_state(agent.clone());
     let for_operators = Router::new()
@@ -118,13 +119,27 @@ async fn point(
     Ok(https::body_from(agent.node.in_turns(point)))
 }
 
+async fn blobs_of_point(
+    State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
+    Path(id): Path<String>,
+    Json(blobs): Json<Vec<ContentHash>>,
+) -> Result<Body, Failure> {
+    let store = agent.ask_for_archive((caller, id), crate::Node::blobs_of).await?;
+    let opened = blobs.into_iter().map(move |blob| store.open_blob(blob));
+    Ok(https::body_from(agent.node.in_turns(hosting::points::join_blobs(opened))))
+}
+
+/// An archive of release 0.4 asks for one at a time.
 async fn blob_of_point(
     State(agent): State<Agent>,
     Extension(caller): Extension<Identity>,
     Path(id): Path<String>,
     Json(blob): Json<ContentHash>,
 ) -> Result<Body, Failure> {
-    let blob = agent.ask_for_archive((caller, id), move |node, service| node.blob_of(service, blob)).await?;
+    let blob = agent
+        .ask_for_archive((caller, id), move |node, service| Ok(node.blobs_of(service)?.open_blob(blob)?))
+        .await?;
     Ok(https::body_from(agent.node.in_turns(blob)))
 }
 

@@ -189,7 +189,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         reserve: 0,
         connect_to: assignment.spec.connect_to,
         labels: assignment.spec.labels,
-        archive: None,
+        archive: assignment.spec.archive,
         standby: assignment.spec.standby,
         former_standby: assignment.former_standby,
         is_withdrawn: placement.standing.is_staged && !assignment.spec.program.is_staged,

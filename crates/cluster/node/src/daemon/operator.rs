@@ -71,8 +71,8 @@ impl Node {
     }
 
     /// Only one of the service's own.
-    pub fn blob_of(&self, service: ServiceId, blob: ContentHash) -> Result<image::Blob> {
-        Ok(self.0.blobs.portion(service)?.store().open_blob(blob)?)
+    pub fn blobs_of(&self, service: ServiceId) -> Result<image::BlobStore> {
+        Ok(self.0.blobs.portion(service)?.store())
     }
 
     fn ask_for_stream(&self, service: ServiceId, question: Question) -> Result<File> {

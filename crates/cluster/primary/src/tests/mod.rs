@@ -421,3 +421,21 @@ fn tcp_is_told_for_as_long_as_input_waits_in_the_queue() {
         assert_eq!(bench.primary().sandbox().is_input_delayed, is_delayed);
     }
 }
+
+#[test]
+fn the_image_remembers_the_last_revision_that_had_a_standby() {
+    let mut bench = Bench::new(spec(DEAF));
+    for (standby, remembered) in [(None, None), (Some("west"), Some(2)), (None, Some(2)), (None, Some(2))] {
+        bench.assignment.spec.standby = standby.map(|it| it.parse().unwrap());
+        bench.assignment.intent.revision += 1;
+        bench.pass(SECOND);
+        bench.fail_over();
+        let (service, image) = (bench.assignment.service, &bench.primary().sandbox().committed);
+        assert_eq!(crate::records::last_bound(image, service), remembered);
+        assert_eq!(
+            crate::records::last_bound(image, model::ServiceId(9)).unwrap_or(0),
+            0,
+            "an import begins anew"
+        );
+    }
+}

@@ -1,10 +1,12 @@
 //! A whole service on its way out to a file.
 
 use std::fs::File;
+use std::io::Write;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hosting::channel::{Answer, Channel};
+use hosting::impatient::Impatient;
 use image::Export;
 use model::ServiceSpec;
 use primary::records;
@@ -31,7 +33,7 @@ pub(super) fn has_settled(replica: &Replica, at_least: Option<Position>) -> bool
 impl Service {
     /// An epoch that is cut on request has a witness.
     pub(super) fn request_commit(&mut self, id: u64, replica: &Replica) -> Result<()> {
-        self.role.primary_on(self.node)?.want_epoch();
+        self.role.primary_on(self.node)?.want_commit();
         let asked_after = Position { term: replica.status().term, index: self.image().index() };
         self.commit_requests.push_back(CommitRequest { id, asked_after, is_cut: false });
         Ok(())
@@ -91,9 +93,15 @@ impl Service {
         let first_tree = sandbox::Sandbox::first_tree_of(self.image());
         thread::Builder::new().name("export".into()).spawn(move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-            let write = |(_turn, spec, mut export): (_, ServiceSpec, Export)| {
+            let write = |(turn, spec, mut export): (Option<Turn>, ServiceSpec, Export)| {
                 let claimed = sandbox::claimed_system_files(&spec.program, &blobs, &export.view())?;
-                claimed.into_iter().for_each(|blob| export.need_blob(blob));
+                claimed
+                    .lost
+                    .iter()
+                    .try_for_each(|path| Err(anyhow!("can't read the system file that is now {path}")))?;
+                claimed.blobs.into_iter().for_each(|blob| export.need_blob(blob));
+                let into: Box<dyn Write> =
+                    if turn.is_some() { Box::new(Impatient::new(into)?) } else { Box::new(into) };
                 image::bundle::write(into, spec, first_tree, state_version, export, &blobs)
             };
             if let Err(error) = contents().and_then(write) {

@@ -66,7 +66,7 @@ pub(crate) struct Service {
     /// Only by the daemon's word, which may be later than the disk's.
     pub is_live: bool,
     pub clearance: model::Clearance,
-    /// The revision of the image at its last promotion, if that had a standby.
+    /// The last revision with a standby that the image knew of at its last promotion.
     pub bound_in_image: Option<u64>,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,

@@ -1,22 +1,18 @@
 //! A backup's part in the archive: it sends [`points`] when it is asked, and remembers nothing of them.
 
 use std::fs::File;
-use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
+use hosting::impatient::Impatient;
 use hosting::points::{self, Cover, Needs, Request};
 use primary::records;
 use replica::{Mark, Position, Replica};
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::OFlags;
-use sandbox::Sandbox;
+use sandbox::{Claimed, Sandbox};
 
 use super::Service;
 use super::exports::has_settled;
 
 const NICENESS: i32 = 10;
-/// Until a point has been sent, each page that changes costs this replica a copy.
-const PATIENCE: Timespec = Timespec { tv_sec: 20, tv_nsec: 0 };
 
 impl Service {
     /// Only begins it, on a copy-on-write view. If it fails later, the reader finds it cut off.
@@ -50,22 +46,34 @@ impl Service {
         let (program, is_ending, blobs) =
             (records::program_state(image), Sandbox::is_ending(image), self.blobs.clone());
         let send = move || {
-            let claimed = request
-                .wants_digest
-                .then(|| sandbox::claimed_system_files(&spec.program, &blobs, &export.view()));
+            // The rest of a point is still worth having.
+            let (claimed, lacks) = match sandbox::claimed_system_files(&spec.program, &blobs, &export.view())
+            {
+                Ok(Claimed { blobs, lost, .. }) => (Some(Vec::from_iter(blobs)), lost.into_iter().next()),
+                Err(error) => (None, Some(format!("some of its system files ({error})"))),
+            };
+            let is_news =
+                |list: &Vec<_>| request.last.and_then(|it| it.claimed) != Some(points::encode_list(list).0);
             let (hash, encoded) = Needs { spec, state_version, tree, blobs: export.take_blobs() }.encode();
+            // Until it has been sent, each page that changes costs this replica a copy.
+            let (mut into, view) = (Impatient::new(into)?, request.wants_digest.then(|| export.view()));
+            let digest = view.map(|view| match request.takes_signs_of_life {
+                true => points::with_signs_of_life(&mut into, move || view.digest()),
+                false => Ok(view.digest()),
+            });
             let cover = Cover {
                 position,
                 is_whole: last.is_none(),
                 needs: hash,
-                claimed: claimed.and_then(Result::ok).map(Vec::from_iter),
-                digest: request.wants_digest.then(|| export.view().digest()),
+                claimed: claimed.filter(is_news),
+                lacks,
+                digest: digest.transpose()?,
                 revision,
                 program,
                 is_ending,
             };
             let is_known = request.last.is_some_and(|it| it.needs == Some(hash));
-            points::write(Impatient::new(into)?, &cover, (!is_known).then_some(&encoded), export)
+            points::write(into, &cover, (!is_known).then_some(&encoded), export)
         };
         image::spawn_on_spare_cores("point", move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
@@ -73,34 +81,6 @@ impl Service {
                 tracing::info!("a point for the archive ended early: {error:#}");
             }
         })?;
-        Ok(())
-    }
-}
-
-/// A pipe whose writer gives up on a reader that has stopped.
-struct Impatient(File);
-
-impl Impatient {
-    fn new(pipe: File) -> io::Result<Self> {
-        rustix::fs::fcntl_setfl(&pipe, OFlags::NONBLOCK)?;
-        Ok(Self(pipe))
-    }
-}
-
-impl Write for Impatient {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        loop {
-            match self.0.write(bytes) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => return outcome,
-            }
-            if rustix::event::poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], Some(&PATIENCE))? == 0 {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

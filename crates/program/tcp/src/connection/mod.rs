@@ -148,6 +148,11 @@ impl Connection {
         self.seq(self.sent)
     }
 
+    /// It lies before the peer's window, however far that has gone on without this state.
+    pub fn keep_alive_of_orphan(&self) -> Segment<'static> {
+        Segment { window: 1, ..Segment::bare(Control::None, self.seq(self.acked - 1), Some(self.next_ack())) }
+    }
+
     /// The sequence number that we expect next.
     pub fn next_ack(&self) -> u32 {
         self.peer_seq(self.received)

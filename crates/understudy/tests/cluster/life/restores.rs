@@ -302,3 +302,13 @@ fn a_restore_in_place_that_could_not_end_holds_no_client() {
     cluster.ok("forget gateway g1");
     cluster.ok("restore app --from vault --accept-loss");
 }
+
+#[test]
+fn the_backups_of_a_staged_service_push_out_none_that_has_its_program_running() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    cluster.ok("backup kv --to backups");
+    cluster.ok("stop kv --staged");
+    (0..2).for_each(|_| _ = cluster.ok("backup kv --to backups --keep 1"));
+    assert_eq!(cluster.ok("restore kv --from backups --list").matches("kv ").count(), 2);
+}

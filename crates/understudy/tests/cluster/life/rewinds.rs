@@ -1,9 +1,11 @@
 //! `--archive`, and `restore` from the archive.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
+use std::process::{Child, Command};
 
 use control::health::State;
 use control::home::Home;
@@ -114,7 +116,7 @@ fn random_moments_of_a_service_under_load_come_back_though_nodes_and_the_archive
         cluster.ok(&format!("restore svc --at {asked} --as copy{number}"));
         assert_is_as_of(&cluster.connect(&format!("copy{number}"), 7000), asked..=asked, &record);
     }
-    let bases = std::fs::read_dir(cluster.lab.disk(Machine::Archive(1)).join("histories/svc")).unwrap();
+    let bases = fs::read_dir(cluster.lab.disk(Machine::Archive(1)).join("histories/svc")).unwrap();
     assert_eq!(
         bases.filter(|it| it.as_ref().unwrap().path().extension() == Some("base".as_ref())).count(),
         1
@@ -177,4 +179,81 @@ fn the_mark_of_a_crash_has_the_program_alive_though_later_points_had_it_waiting_
     assert!(first >= alive);
     cluster.ok(&format!("restore kv --at {first} --as before"));
     assert_eq!(increment(&cluster.connect("before", 6379)).unwrap(), 2);
+}
+
+fn start_second_archive(cluster: &TestCluster, seconds_slow: u32) -> Child {
+    let source = "#define _GNU_SOURCE\n#include <sys/syscall.h>\n#include <time.h>\n#include <unistd.h>\n\
+        int clock_gettime(clockid_t clock, struct timespec *now) {\
+            int outcome = syscall(SYS_clock_gettime, clock, now);\
+            if (clock == CLOCK_REALTIME) now->tv_sec -= SLOW;\
+            return outcome; }";
+    fs::write(cluster.scratch("slow.c"), source).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &format!("-DSLOW={seconds_slow}"), "-o", "slow.so", "slow.c"]);
+    assert!(compiler.current_dir(cluster.scratch("")).status().unwrap().success());
+    cluster.ok("issue archive a2 --address 10.100.0.1 --out a2");
+    let mut archive = Command::new(cluster.command("").get_program());
+    archive
+        .args(["archive", "--home"])
+        .arg(cluster.scratch("a2"))
+        .env("LD_PRELOAD", cluster.scratch("slow.so"));
+    cluster.among_clients(|| archive.spawn().unwrap())
+}
+
+struct EndedOnDrop(Child);
+
+impl Drop for EndedOnDrop {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn either_of_two_archives_makes_up_for_the_others_damage_and_counts_back_on_its_own_clock() {
+    let cluster = with_archive(3);
+    let _second = EndedOnDrop(start_second_archive(&cluster, 45));
+    await_value(|| cluster.fleet().archives.len(), |count| *count == 2);
+    cluster.run_redis("kv", "--archive 1h");
+    assert_eq!(increment(&cluster.connect("kv", 6379)).unwrap(), 1);
+    cluster.ok("rm kv");
+    let folders = [cluster.lab.disk(Machine::Archive(1)), cluster.scratch("a2/data")];
+    for (number, folder) in folders.iter().enumerate() {
+        let files = fs::read_dir(folder.join("histories/kv")).unwrap().map(|it| it.unwrap().path());
+        let base = files.into_iter().find(|it| it.extension() == Some("base".as_ref())).unwrap();
+        let sound = fs::read(&base).unwrap();
+        fs::write(&base, &sound[..sound.len() / 2]).unwrap();
+        cluster.ok(&format!("restore kv --as copy{number}"));
+        assert_eq!(increment(&cluster.connect(&format!("copy{number}"), 6379)).unwrap(), 2);
+        fs::write(&base, sound).unwrap();
+    }
+    // By this machine's clock, the slow archive has points of that time.
+    let listings: Value = serde_json::from_str(&cluster.ok("restore kv --list --json")).unwrap();
+    let slow_point = time(&listings[1]["to"]).unwrap();
+    let age = Time::now().since(slow_point).as_millis() - 1000;
+    cluster.refused(&format!("restore kv --at {age}ms --as early"), "has no point of kv in the 10 s up to");
+}
+
+#[test]
+fn a_service_whose_epochs_are_longer_than_a_failover_gets_points() {
+    let cluster = with_archive(3);
+    cluster.ok("run slow --archive 1h --epoch 3s -- sleep 600");
+    let point = await_point(&cluster, "slow");
+    // One that had waited for its epochs would stand for only half as long.
+    cluster.ok(&format!("restore slow --at {} --as copy", Time(point.0 + 8000)));
+}
+
+#[test]
+fn a_point_waits_for_none_of_two_lost_machines_among_five() {
+    let cluster = TestCluster::with(Layout { nodes: 5, archive: true, ..Layout::default() });
+    cluster.ok("run kv --archive 1h --replicas 5 -- sleep 600");
+    await_point(&cluster, "kv");
+    cluster.status("kv").backups[..2].iter().for_each(|it| _ = cluster.ok(&format!("dev fault kill {it}")));
+    await_point(&cluster, "kv");
+    let last_lag = || {
+        let files = fs::read_dir(cluster.lab.disk(Machine::Archive(1)).join("histories/kv")).unwrap();
+        let names = files.map(|it| it.unwrap().file_name().into_string().unwrap());
+        names.filter(|it| it.ends_with(".step")).max()?.rsplit('.').nth(2)?.parse::<u32>().ok()
+    };
+    // To give up on a machine takes so many milliseconds.
+    await_value(last_lag, |lag| lag.is_some_and(|it| it < 1500));
 }

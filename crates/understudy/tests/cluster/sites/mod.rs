@@ -1,15 +1,23 @@
 //! Two clusters, 40 ms apart, of which one keeps standby copies of the other's services.
 
+mod points;
 mod returns;
+mod rivals;
 mod takeovers;
 
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use control::https::Connection;
 use control::time::Time;
-use lab::dev::{Layout, Site};
+use futures::TryStreamExt;
+use lab::dev::{Layout, Machine, Site};
+use sabotage::stops::Point;
 use serde_json::Value;
+use wire::Role;
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, stop_at};
+use crate::life::restores::increment;
 
 const ROUND_TRIP: Duration = Duration::from_millis(40);
 pub const FOR_GOOD: &str = "--accept-loss --site-is-off";
@@ -71,4 +79,24 @@ pub fn await_copy(standby: &TestCluster, origin: &str, name: &str) {
     let began = Time::now();
     let look = || (Time::now().since(began).as_secs_f64(), copy_of(standby, origin, name));
     await_value(look, |(waited, copy)| copy["age_seconds"].as_f64().is_some_and(|age| age < *waited));
+}
+
+fn count(cluster: &TestCluster, name: &str) -> usize {
+    increment(&cluster.connect(name, 6379)).unwrap()
+}
+
+fn interrupt(mut command: Command, point: Point) {
+    command.stdout(Stdio::null());
+    let mut stopped = stop_at(point, command);
+    stopped.kill().and_then(|()| stopped.wait()).unwrap();
+}
+
+fn metrics_of(cluster: &TestCluster) -> String {
+    let own = cluster.lab.home().credentials(Role::Admin).unwrap();
+    cluster.as_operator(async |_| {
+        let address = (Machine::Control(1).address(), 7420).into();
+        let mut control = Connection::open(&own, address, Role::Control.dns_name()).await?;
+        let body = control.send("GET".parse()?, "/metrics", "".into()).await?;
+        Ok(String::from_utf8(body.into_data_stream().try_collect::<Vec<_>>().await?.concat())?)
+    })
 }

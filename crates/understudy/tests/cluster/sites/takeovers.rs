@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::Output;
 
 use control::archiving::Report;
 use control::fleet::Fleet;
 use control::https::Connection;
 use control::kept_file::JsonFile;
 use control::time::Time;
-use futures::TryStreamExt;
 use lab::dev::{Layout, Machine, Oddity};
 use lab::load::{Plan, read_history};
 use rand::Rng;
@@ -19,34 +18,13 @@ use sabotage::stops::Point;
 use serde_json::{Value, json};
 use wire::{Authority, Identity, Role};
 
-use super::{FOR_GOOD, Sites, await_copy, copy_of, join};
+use super::{FOR_GOOD, Sites, await_copy, copy_of, count, interrupt, join, metrics_of};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, seeded_random, stop_at};
-use crate::life::restores::increment;
 use crate::life::rewinds::assert_is_as_of;
 use crate::lost_etcd;
 
-fn count(cluster: &TestCluster, name: &str) -> usize {
-    increment(&cluster.connect(name, 6379)).unwrap()
-}
-
 fn sites_of(cluster: &TestCluster) -> Value {
     serde_json::from_str(&cluster.ok("site ls --json")).unwrap()
-}
-
-fn metrics_of(cluster: &TestCluster) -> String {
-    let own = cluster.lab.home().credentials(Role::Admin).unwrap();
-    cluster.as_operator(async |_| {
-        let address = (Machine::Control(1).address(), 7420).into();
-        let mut control = Connection::open(&own, address, Role::Control.dns_name()).await?;
-        let body = control.send("GET".parse()?, "/metrics", "".into()).await?;
-        Ok(String::from_utf8(body.into_data_stream().try_collect::<Vec<_>>().await?.concat())?)
-    })
-}
-
-fn interrupt(mut command: Command, point: Point) {
-    command.stdout(Stdio::null());
-    let mut stopped = stop_at(point, command);
-    stopped.kill().and_then(|()| stopped.wait()).unwrap();
 }
 
 #[test]
@@ -156,7 +134,7 @@ fn no_undo_takes_back_the_mark_of_a_service_that_may_answer_here() {
 }
 
 /// Nodes with a small system of their own, in `root`. Only the first few can run 32-bit programs.
-fn machines(root: &Path, nodes: u16, with_ia32: u16) -> BTreeMap<Machine, Oddity> {
+pub fn machines(root: &Path, nodes: u16, with_ia32: u16) -> BTreeMap<Machine, Oddity> {
     ["bin", "opt"].iter().for_each(|it| fs::create_dir_all(root.join(it)).unwrap());
     fs::copy("/bin/busybox", root.join("bin/busybox")).unwrap();
     ["opened", "unopened"].iter().for_each(|it| fs::write(root.join("opt").join(it), it).unwrap());
@@ -258,7 +236,12 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     await_value(|| ask(primary(), &format!("{given}/point"), None), Result::is_ok).unwrap();
     let point = json!({"at_least": {"term": 1, "index": 1}, "wants_digest": false, "is_choosy": false, "site": "north"});
     let blob = json!(state::ContentHash([0; 32]));
-    for (route, request) in [("point", None), ("point", Some(point)), ("point/blob", Some(blob))] {
+    for (route, request) in [
+        ("point", None),
+        ("point", Some(point)),
+        ("point/blobs", Some(json!([blob]))),
+        ("point/blob", Some(blob)),
+    ] {
         let refusal = ask(Machine::Node(1), &format!("{kept}/{route}"), request);
         assert_eq!(refusal, Err("kept has no --standby west".to_owned()));
     }
@@ -279,6 +262,7 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
         open: Vec::new(),
         ages: Default::default(),
         titles: control::titles::Report { id, ..Default::default() },
+        origins: None,
     };
     let duties = ask(Machine::Control(1), "/v1/archives", Some(json!(report))).unwrap();
     let services = duties["fleet"]["services"].as_object().unwrap().values();
@@ -299,7 +283,8 @@ fn a_site_reads_only_the_services_that_name_it_until_it_is_removed() {
     east.refused("site add west", "revoked");
     await_value(|| sites_of(west), |it| it[0]["trouble"].as_str().is_some_and(|why| why.contains("revoked")));
     west.refused("site rm east", "1 copies");
-    west.ok("site rm east --site-is-off");
+    west.refused("site rm east --site-is-off", "  given, as of");
+    west.ok("site rm east --site-is-off --delete-copies");
     assert_eq!((sites_of(west), &sites_of(east)[0]["name"]), (json!([]), &json!("north")));
     assert!(!west.lab.disk(Machine::Archive(1)).join("sites/east").exists());
 

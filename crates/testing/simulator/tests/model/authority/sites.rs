@@ -20,6 +20,7 @@ enum Flaw {
     AnyAnswerCounts,
     GrantsWithoutRunning,
     IgnoresTheImage,
+    ImageForgetsTheBond,
     MarksOnlyTheId,
     MarkIsNotSaved,
     EmptyArchiveAnswers,
@@ -81,6 +82,7 @@ struct State {
     /// The latest that etcd has had, and the image's.
     revision: u8,
     image: u8,
+    was_image_bound: bool,
     is_successor: bool,
     standby: Standby,
     spent: u8,
@@ -154,8 +156,9 @@ impl Sites {
     }
 
     fn serve(&self, state: &mut State, leader: usize, backup: usize) -> Option<()> {
-        let is_behind =
-            state.image == BOUND && state.nodes[leader].revision < BOUND && !self.has(Flaw::IgnoresTheImage);
+        let was_bound = state.image == BOUND || state.was_image_bound && !self.has(Flaw::ImageForgetsTheBond);
+        state.was_image_bound = was_bound;
+        let is_behind = was_bound && state.nodes[leader].revision < BOUND && !self.has(Flaw::IgnoresTheImage);
         let goes_on = |node: &Node, is_behind| {
             node.is_up && node.clearance.hold(self.has_bond(node) || is_behind).is_none()
         };
@@ -270,6 +273,7 @@ fn only_one_site_answers_whenever_the_other_returns() {
     assert_safe(bound(&[GiveBack]));
     assert_safe(being_bound(&[GiveUp]));
     assert_safe(being_bound(&[RollBackNode]));
+    assert_safe(being_bound(&[RollBackNode, GiveUp]));
 }
 
 #[test]
@@ -281,6 +285,7 @@ fn each_rule_of_a_takeover_is_needed() {
         (Flaw::SkipsTheFence, bound(&[])),
         (Flaw::GrantsWithoutRunning, being_bound(&[])),
         (Flaw::IgnoresTheImage, being_bound(&[RollBackNode])),
+        (Flaw::ImageForgetsTheBond, being_bound(&[RollBackNode, GiveUp])),
         (Flaw::MarksOnlyTheId, bound(&[Succeed])),
         (Flaw::MarkIsNotSaved, bound(&[RestartArchive])),
         (Flaw::EmptyArchiveAnswers, bound(&[WipeArchive])),
@@ -297,10 +302,4 @@ fn each_rule_of_a_takeover_is_needed() {
 fn both_sites_answer_if_the_operator_is_wrong_that_one_is_off() {
     assert_unsafe(bound(&[Event::FalseWord]));
     assert_unsafe(bound(&[Event::Override]));
-}
-
-/// Two nodes then hold the service as it was before it had a standby, and its image has none either.
-#[test]
-fn a_standby_that_is_being_given_up_is_not_asked_by_two_nodes_that_never_knew_of_it() {
-    assert_unsafe(being_bound(&[Event::RollBackNode, Event::GiveUp]));
 }
