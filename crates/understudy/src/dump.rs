@@ -40,7 +40,10 @@ pub fn main(home: &Home, Arguments { name, file, crashed, pid, trust }: Argument
     let dump = async |cluster: &Cluster| {
         let mut from = None;
         let read = async |mut into: &mut dyn Write| {
-            let (node, source) = trust.apply_to(cluster).export_files(name, &path, &mut into).await?;
+            // Nothing goes on from a core file.
+            let mut cluster = trust.apply_to(cluster);
+            cluster.accepts_loss = true;
+            let (node, source) = cluster.export_files(name, &path, &mut into).await?;
             from = Some(node);
             Ok(source)
         };

@@ -33,6 +33,11 @@ pub struct ExportArguments {
     name: ServiceName,
     /// It appears only once it is whole and on disk
     file: PathBuf,
+    /// Export a service that has no majority, though the best copy that answers may lack its last answers
+    // Saves what is left of a service that holds. Off because the file would pass for a whole one. Turn it on once
+    // you have seen `recover`. See journal/bugs/losses-with-a-warning.md.
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     trust: Trust,
 }
@@ -78,13 +83,17 @@ impl Write for Gently<'_> {
     }
 }
 
-pub fn export(home: &Home, ExportArguments { name, file, trust }: ExportArguments) -> Result<()> {
+pub fn export(
+    home: &Home,
+    ExportArguments { name, file, accept_loss, trust }: ExportArguments,
+) -> Result<()> {
     let cant_write = || format!("can't write {}", file.display());
     ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
     let folder = std::path::absolute(&file)?.with_file_name("");
     let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
     let (node, source, length) = with_cluster(home, async |cluster| {
-        let cluster = trust.apply_to(cluster);
+        let mut cluster = trust.apply_to(cluster);
+        cluster.accepts_loss = accept_loss;
         tokio::select! {
             outcome = write_whole(&cluster, name, temporary.as_file()) => outcome,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),

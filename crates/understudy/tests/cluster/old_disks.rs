@@ -331,7 +331,7 @@ fn an_export_that_has_no_witness_says_so() {
     let (_counter, [.., dead]) = Counter::start(&cluster);
     strike(&cluster, Action::Kill, [dead]);
     await_value(|| cluster.lab.nodes().unwrap(), |nodes| nodes.iter().any(|it| it.state != NodeState::Up));
-    let mut export = cluster.command("export kv kv.export");
+    let mut export = cluster.command("export kv kv.export --accept-loss");
     export.stdout(Stdio::null()).stderr(Stdio::piped());
     let export = strike_at(Point::InstantChosen, export, || {
         cluster.lab.fault(Action::Pause, &[Target::Gateways]).unwrap();

@@ -78,10 +78,11 @@ impl Cluster {
         let no_majority = || {
             format!(
                 "it has no majority, so no copy is known to have all its answers. See `understudy status {name}`, or \
-                 take the best copy with `understudy export`"
+                 take the best copy with `understudy export --accept-loss`"
             )
         };
-        let opened = self
+        // It has no way to accept that, and so its own refusal.
+        let opened = Self { accepts_loss: true, ..self.clone() }
             .open_instant(name, |at_least| Ok(request(Some(at_least.with_context(no_majority)?))))
             .await?;
         // The instant lies between the two surveys.

@@ -45,9 +45,8 @@ impl Cluster {
     ) -> Result<Opened> {
         let mut trouble = anyhow!("its primary keeps changing");
         for _ in 0..MOST_TRIES {
-            let survey = self.survey_to_read(name).await?;
+            let (survey, source) = self.source_to_read(name).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            let source = self.source(fleet, service).await?;
             let Source::Primary(primary) = source else {
                 return self.open_copy(fleet, service, source, request(None)?).await;
             };

@@ -320,7 +320,7 @@ fn explain_copying(fleet: &Fleet, old: &Service, new: &Service) -> String {
     let health = fleet.health(new);
     let copying = match health.forming_leader() {
         None if health.is_out_of_order(source) => format!(
-            "recovery needs {source} to save its copy anew ({}): mend its disk, or take that copy with `understudy export`",
+            "recovery needs {source} to save its copy anew ({}): mend its disk, or take that copy with `understudy export --accept-loss`",
             health.troubles(&[source]).join("; ")
         ),
         None => format!(

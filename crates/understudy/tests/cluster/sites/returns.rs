@@ -95,7 +95,9 @@ fn a_site_that_returns_after_a_takeover_answers_nobody_until_that_is_undone() {
         ] {
             east.refused(command, "taken over by west");
         }
-        east.ok("export left left.export");
+        east.refused("export left left.export", "may lack its last answers");
+        assert!(!east.scratch("left.export").exists());
+        east.ok("export left left.export --accept-loss");
         east.ok("rm left");
         east.refused("run left --standby west -- sleep 1000", "west has taken over");
 
