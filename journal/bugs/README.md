@@ -9,6 +9,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [Two faults in a row stopped a service's points for minutes](archive-rests-after-faults.md)
 - [After a power cut, a busy service needs over 3 s for what has piled up](backlog-after-outage.md)
 - [Clients wait for a primary that has no core, or works without end](busy-replica-is-kept.md)
+- [A drain or a crash had a service's call served twice](call-served-twice-in-a-failover.md)
 - [A service's own calls went for ever to a gateway that had lost its link](calls-through-a-withdrawn-gateway.md)
 - [After a series of outages, a client's own TCP holds its requests back](client-limits-itself.md)
 - [A connection that a saving child holds ends late](close-behind-a-child.md)
@@ -392,7 +393,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An answer before a close was cut at the first window](answer-cut-at-a-close.md)
 - [`--connect-to` stayed open to any UDP server that had answered](answer-makes-a-client.md)
 - [With `--connect-to`, answers went to a gateway that forbade them](answers-through-the-wrong-gateway.md)
-- [A drain or a crash had a service's call served twice](call-served-twice-in-a-failover.md)
 - [A gateway's fault had a service's call served twice](call-served-twice.md)
 - [A call to a server with SYN cookies was reset, or lost its first byte](call-to-cookies.md)
 - [A gateway that lost its route failed calls that another could carry](call-without-a-route.md)

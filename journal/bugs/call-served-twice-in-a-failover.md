@@ -10,3 +10,4 @@ Found by an independent check of real programs, by a model.
 - **Test.** `the_start_of_a_call_that_its_server_has_served_and_reset_*`, in `gateway`.
 - **Cost.** One more lookup for each packet that leaves. A reset that is lost on its way to the primary is learned 2.5 s late.
 - **Left.** A copy that leaves while the server's reset is on its way to the gateway, as a repeat can on any network.
+- **Open.** A second check, by a model, had 2 to 5 of 8,000 to 26,000 calls served twice just as a gateway returned, with `blocks = false`. Release 0.4 does the same. Probably the answer and the reset lie in the gateway that has returned, while the primary's repeat takes the other. That was not traced. To try: repeat a call's first segment only after every gateway of its realm has been heard since it left.

@@ -9,4 +9,5 @@ Found by an independent check of the fleet of 0.4, by a model.
 - **The program's own limit** excuses three times as long for a verdict. Ten, as for a stop, would leave a server that spins under `--cpus 0.1` healthy for 200 s.
 - **Not chosen.** To count only CPU time while the program is awake, as a grace does. The primary learns late that a program has fallen asleep, so a hung one with busy clients would have passed for starved.
 - **Test.** In `primary`: `a_verdict_waits_for_a_starved_program_*` and `a_grace_lasts_for_as_long_as_a_starved_machine_makes_it`.
-- **Cost.** A hang on a starved machine is found later. A service with a check reads two or three counters, up to four times a second. Only four of a program's host threads are sampled.
+- **Rerun.** On a machine that other work shared, the first case could not be set up with 100 servers. With 60 none was restarted, and release 0.4 restarted 0 and 2. With 70 it restarted 39.
+- **Cost.** A hang on a starved machine is found later, and a spinner under `--cpus 0.1` after 60 s, where it took 21. The promise says so. A service with a check reads two or three counters, up to four times a second. Only four of a program's host threads are sampled.
