@@ -194,6 +194,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [Repeated and interrupted rollouts got past their failed canaries](rollout-guessed-its-progress.md)
 - [A gateway that heard nothing of a move dropped the route when the old record was removed](route-after-a-blind-removal.md)
 - [`run` and `import` deleted services that had served](run-deletes-served.md)
+- [A saved fleet file was refused after two rotations of a secret](saved-line-after-rotations.md)
 - [A stop killed a server whose start script ran in the background](script-in-the-background.md)
 - [A secret stayed behind when a link moved](secret-behind-a-link.md)
 - [A stop killed a server behind a start script, with no grace](server-behind-a-script.md)

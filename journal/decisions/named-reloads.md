@@ -17,5 +17,7 @@ It needs no `--reload`, since some programs watch their files. It counts as a `-
 
 An update of up to 16 files that a `cp` had brought already was spared its restart, unless they were code. That went with `is_code`: without the guess, the spec would have claimed new code that no canary had run.
 
+Two of the scripts that first showed these bugs reload a file of settings, and so now need the option: that of a reload which ends its program, and that of an undo after a refusal. They pass with it, and demand the same.
+
 **Mixed releases.** A daemon of 0.4 would drop the new fields, so `--reload-path` and a line's `--grace` are refused until all nodes, and the control daemon that is asked, know them. Commands that 0.4 took keep working meanwhile:
 `update --grace` then holds only for itself, and a secret is saved by its resolved path. Test: `operating::releases::no_daemon_or_command_of_0_4_*`.

@@ -14,7 +14,7 @@ use model::NamedPaths;
 use wire::{ServiceName, ServiceSpec};
 
 use crate::differences::differences;
-use crate::fleet_file::{self, Line, files_id};
+use crate::fleet_file::{self, Line};
 use crate::lifecycle::Grace;
 use crate::operator::{print_json, progress_bar, with_cluster};
 use crate::overrides::OverrideOptions;
@@ -25,7 +25,7 @@ use crate::run::ServiceOptions;
 use crate::secrets::Secrets;
 use crate::text_file::read_lines;
 use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options, lacks_its_files};
-use crate::{reloads, system_files};
+use crate::{files_id, reloads, system_files};
 
 /// Run the services in a file that don't exist yet, and update those whose lines have changed
 #[derive(clap::Args)]
@@ -250,7 +250,7 @@ async fn compare(
         let old = &old_specs[&service.spec];
         let compared = async {
             if let Some(id) = files {
-                let holder = spec_with_files(cluster, service, old, id).await?;
+                let holder = spec_with_files(cluster, (fleet, service), old, id, blobs).await?;
                 *spec = options.spec_around(options.program.with_files_of(&holder.program, inputs)?)?;
             }
             keys.resolve(cluster, (service, &old.program), references, &mut spec.program).await?;
@@ -288,21 +288,27 @@ async fn compare(
 /// Its own, or the one before, so that an earlier output of `spec` takes it back.
 async fn spec_with_files(
     cluster: &Cluster,
-    service: &Service,
+    (fleet, service): (&Fleet, &Service),
     own: &ServiceSpec,
     id: &str,
+    blobs: &BlobStore,
 ) -> Result<ServiceSpec> {
-    let has_them = |spec: &ServiceSpec| files_id(&spec.program).as_deref() == Some(id);
-    let spec = match &service.history.previous_spec {
-        Some(previous) if !has_them(own) => cluster.spec(previous).await?,
-        _ => own.clone(),
+    let has_them = async |ServiceSpec { program, .. }: &ServiceSpec| {
+        let is_exact = files_id::exact(program).as_deref() == Some(id);
+        anyhow::Ok(
+            is_exact
+                || files_id::lasting(cluster, (fleet, service), program, blobs).await?.as_deref() == Some(id),
+        )
     };
-    let name = service.name;
-    ensure!(
-        has_them(&spec),
-        "{name} has other --files by now: see `understudy spec {name}`, or use --image or --copy"
-    );
-    Ok(spec)
+    if has_them(own).await? {
+        return Ok(own.clone());
+    } else if let Some(previous) = &service.history.previous_spec {
+        let previous = cluster.spec(previous).await?;
+        if has_them(&previous).await? {
+            return Ok(previous);
+        }
+    }
+    bail!("{0} has other --files by now: see `understudy spec {0}`, or use --image or --copy", service.name)
 }
 
 async fn show(

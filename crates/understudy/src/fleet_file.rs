@@ -6,8 +6,6 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use clap::error::ErrorKind;
-use model::SecretFile;
-use state::ContentHash;
 
 use crate::program::only_after_dashes;
 use crate::references::Reference;
@@ -18,7 +16,7 @@ use crate::variables::without_values;
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, mut_arg("command", only_after_dashes))]
 pub struct Line {
-    /// Those that the service has, or had before its last update: see [`files_id`].
+    /// Those that the service has, or had before its last update: see [`crate::files_id`].
     #[arg(long, value_name = "ID", conflicts_with_all = ["image", "copy"])]
     pub files: Option<String>,
     /// A variable whose value the service has, or had before its last update.
@@ -56,15 +54,6 @@ fn continued(text: &str) -> Option<&str> {
     let text = text.trim_end();
     let start = text.strip_suffix('\\').filter(|_| shlex::split(text).is_none())?;
     shlex::split(start).or_else(|| shlex::split(&format!("{start}\""))).map(|_| start)
-}
-
-/// What `--files` calls a program's image and copies.
-pub fn files_id(program: &model::ProgramSpec) -> Option<String> {
-    // It must confirm no guess of a secret.
-    let salted = |id: ContentHash, it: &SecretFile| {
-        ContentHash(blake3::keyed_hash(&id.0, &it.version.salt.to_le_bytes()).into())
-    };
-    program.listing.map(|listing| format!("{:.16}", program.secrets.iter().fold(listing, salted).to_string()))
 }
 
 /// A shell's quotation would go on over several lines, and so would one that was left open by mistake. So words

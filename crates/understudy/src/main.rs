@@ -22,6 +22,7 @@ mod etcd;
 mod events;
 mod exec;
 mod export;
+mod files_id;
 mod fleet_file;
 mod forget;
 mod gateway;

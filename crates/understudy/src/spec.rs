@@ -9,13 +9,13 @@ use control::home::Home;
 use image::BlobStore;
 use model::{Check, HealthOptions, MachineIdentity, Origins, ProgramSpec, ServiceName, ServiceSpec};
 
-use crate::fleet_file::{self, files_id};
 use crate::operator::{print_json, with_cluster};
 use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
 use crate::references::ReferenceKeys;
 use crate::secrets::{Secrets, Wanted};
 use crate::selector::Selector;
 use crate::update::{fetch_listings, keep_unchanged_files, keep_unchanged_options};
+use crate::{files_id, fleet_file};
 
 /// Print a service's options, or those of all, as lines that `apply` reads
 #[derive(clap::Args)]
@@ -80,7 +80,14 @@ pub fn main(home: &Home, Arguments { name, selector, show_env, json }: Arguments
                 new.overrides.clone_from(&held.overrides);
                 keep_unchanged_options(held, new);
             }
-            let words = words(service, held, new.as_ref() == Some(held), keys.as_ref());
+            let files = match new.as_ref() == Some(held) {
+                true => Files::Origins,
+                false => {
+                    let id = files_id::lasting(cluster, (&fleet, service), &held.program, &blobs).await;
+                    Files::Id(id.unwrap_or_else(|_| files_id::exact(&held.program)))
+                }
+            };
+            let words = words(service, held, files, keys.as_ref());
             if json {
                 objects.push(serde_json::json!({"name": service.name, "words": words}));
             } else {
@@ -104,17 +111,16 @@ fn rebuild(
     if spec.program.origins.image.as_ref().map(Path::new).filter(is_stream).is_some() {
         return None;
     }
-    fleet_file::parse_words(words(service, spec, true, None)).ok()?.service.to_spec(inputs, blobs).ok()
+    fleet_file::parse_words(words(service, spec, Files::Origins, None))
+        .ok()?
+        .service
+        .to_spec(inputs, blobs)
+        .ok()
 }
 
 /// What would follow `understudy run`. Each field is named, so that a new one can't be forgotten. With `keys`, it has
 /// references in the place of variables' values.
-fn words(
-    service: &Service,
-    spec: &ServiceSpec,
-    names_origins: bool,
-    keys: Option<&ReferenceKeys>,
-) -> Vec<String> {
+fn words(service: &Service, spec: &ServiceSpec, files: Files, keys: Option<&ReferenceKeys>) -> Vec<String> {
     let ServiceSpec {
         program,
         epoch,
@@ -162,8 +168,14 @@ fn words(
     line.add("reload-path", reload_paths);
     line.add("release", &named_paths.release);
     line.add("keep", &named_paths.keep);
-    line.add_program(program, names_origins, keys.map(|keys| (keys, service.name)));
+    line.add_program(program, files, keys.map(|keys| (keys, service.name)));
     line.0
+}
+
+/// How a line names the image and the copies.
+enum Files {
+    Origins,
+    Id(Option<String>),
 }
 
 struct Line(Vec<String>);
@@ -182,7 +194,7 @@ impl Line {
     fn add_program(
         &mut self,
         program: &ProgramSpec,
-        names_origins: bool,
+        files: Files,
         keys: Option<(&ReferenceKeys, ServiceName)>,
     ) {
         let ProgramSpec {
@@ -222,12 +234,12 @@ impl Line {
         self.add("hostname", hostname);
         self.add("mac-address", mac_address);
         self.add("sysctl", sysctls.iter().map(|(key, value)| format!("{key}={value}")));
-        if names_origins {
+        if let Files::Id(id) = files {
+            self.add("files", id);
+        } else {
             self.add("image", image_name);
             self.add("copy", copies);
             self.0.extend(keeps_owners.then(|| "--keep-owners".to_owned()));
-        } else {
-            self.add("files", files_id(program));
         }
         self.add("secret", secrets.iter().map(|it| format!("{}:{}", it.name, it.path_as_named())));
         self.add("user", user_option(program));

@@ -192,7 +192,12 @@ fn a_secret_follows_its_path_when_a_link_moves_and_a_refused_update_leaves_no_tr
     cluster.ok(&format!("run app --copy 1:/app --release /app --secret key:/app/now/key -- {server}"));
     cluster.ok("update app --allow-restart --copy 2:/app");
     assert_eq!(cluster.ok("exec app -- sh -c 'stat -c %a /app/now/key; cat /app/now/key'"), "600\nreal");
-    cluster.ok("secret set key renewed --healthy-for 0");
+    write(&cluster, "fleet", &cluster.ok("spec"));
+    for key in ["1/dump", "renewed"] {
+        cluster.ok(&format!("secret set key {key} --healthy-for 0"));
+    }
+    assert!(fs::read_to_string(cluster.scratch("fleet")).unwrap().contains("--files"));
+    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 unchanged\n");
     assert_eq!(read(&cluster, "app:/app/now/key"), "renewed");
     assert!(cluster.ok("spec").contains("--secret key:/app/now/key"));
 
