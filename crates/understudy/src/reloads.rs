@@ -60,9 +60,9 @@ pub async fn undo_takes_a_start(
     match fleet.health(service).program() {
         _ if service.is_idle() => false,
         ProgramState::Exited(exit) => !(fleet.may_be_running(service) || spec.is_job && exit.status == 0),
-        ProgramState::Running { restarts: 1.. } => {
+        ProgramState::Running { restarts } => {
             cluster.primarys_details(fleet, service).await.is_some_and(|it| match allows_restart {
-                true => it.has_just_ended || it.is_silent,
+                true => it.has_just_ended || it.is_silent && *restarts > 0,
                 false => it.has_just_ended && it.is_silent,
             })
         }

@@ -30,6 +30,7 @@ const LINES_SHOWN: usize = 15;
 const SPECS_ON_A_CONNECTION: usize = 64;
 const CONNECTIONS_AT_ONCE: usize = 8;
 const TRIED_AT_ONCE: usize = 100;
+const ENDED_OVER_ITS_FILES: &str = "ended as soon as it had its new files, and is started again";
 
 /// The error of a change that was made, and whose program then failed at once.
 #[derive(Debug)]
@@ -139,7 +140,7 @@ impl Cluster {
         }
         let next = replacement.as_ref().map(|(_, new)| &***new);
         let grace = self.grace_for((fleet, service), finished, asked_grace, next).await;
-        let (mut retraction, mut restarts_before) = (None, None);
+        let (mut retraction, mut restarts_before, mut was_steady) = (None, None, false);
         if let Some((old, new)) = &replacement {
             let course = Course::Retraction(self.previous(service).await);
             retraction = Some(Change::update(old.clone(), service.reserve, course));
@@ -149,6 +150,7 @@ impl Cluster {
                 let now = self.survey(Scope::Service(name)).await?.fleet;
                 if now.may_be_running(service) {
                     restarts_before = Some(self.restarts_so_far(&now, service).await);
+                    was_steady = !self.has_just_ended(&now, service).await;
                 }
             }
         }
@@ -213,11 +215,15 @@ impl Cluster {
                     ProgramState::Running { restarts } if Some(*restarts) > forgiven_restarts => {
                         match has_started {
                             true => Some("ended as soon as it had started"),
-                            false => Some("ended as soon as it had its new files, and was started again"),
+                            false => Some(ENDED_OVER_ITS_FILES),
                         }
                     }
                     _ if running_since.get_or_insert_with(Instant::now).elapsed() >= probation => {
-                        return Ok(());
+                        // A restart is counted only after its delay.
+                        if !(was_steady && self.has_just_ended(fleet, service).await) {
+                            return Ok(());
+                        }
+                        Some(ENDED_OVER_ITS_FILES)
                     }
                     _ => None,
                 };
@@ -239,9 +245,12 @@ impl Cluster {
     pub async fn restarts_so_far(&self, fleet: &Fleet, service: &Service) -> u32 {
         let health = fleet.health(service);
         let &ProgramState::Running { restarts } = health.program() else { return 0 };
-        let is_due = *health.condition() != Condition::Healthy
-            && self.primarys_details(fleet, service).await.is_some_and(|it| it.has_just_ended);
+        let is_due = *health.condition() != Condition::Healthy && self.has_just_ended(fleet, service).await;
         restarts + u32::from(is_due)
+    }
+
+    async fn has_just_ended(&self, fleet: &Fleet, service: &Service) -> bool {
+        self.primarys_details(fleet, service).await.is_some_and(|it| it.has_just_ended)
     }
 
     /// What `update --undo` would go back to. The next update has etcd forget it.
