@@ -31,7 +31,6 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [After failures on every machine, clients wait for the next try](long-back-off.md)
 - [A little loss on a long path stalls a busy service](long-lossy-path.md)
 - [One overheard question let anyone speak for a gateway for good](overheard-check.md)
-- [An overloaded server's threads let aborted writes undo newer ones](overloaded-threads.md)
 - [A passing shortage of memory cost a service its state](passing-shortage.md)
 - [Passwords were printed, and lay in etcd in the clear](passwords-in-the-clear.md)
 - [Without etcd and one node, quiet services' calls failed or stalled](quiet-chain.md)
@@ -42,7 +41,6 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A restart waited seconds for a core](restart-waits-for-a-core.md)
 - [`restore --accept-loss` reset no client that only waited](restore-leaves-clients-waiting.md)
 - [A restore that could not end held a serving service](restore-without-a-fence.md)
-- [A forking server served only the clients that had left](serving-only-those-who-left.md)
 - [A slow disk beside a lost copy stalled Redis for 14 s](slow-disk-window.md)
 - [Copies for slow gateways bred further copies](storm-of-copies.md)
 - [Questions kept the gateways' queues full](storm-of-questions.md)
@@ -548,6 +546,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A waiter for a semaphore's zero missed it](missed-zero.md)
 - [Answered updates were lost in a failover after Linux had moved a page](moved-page.md)
 - [A few odd calls fail otherwise than on Linux](odd-errors.md)
+- [An overloaded server's threads let aborted writes undo newer ones](overloaded-threads.md)
 - [Closing an `O_PATH` descriptor ended the process's locks](path-descriptor-ends-locks.md)
 - [A blocking write to a pipe failed with `ENOMEM`](pipe-write-out-of-memory.md)
 - [Half of a pointer to the kernel lay in a program's signal frames](pointer-beside-the-keys.md)
@@ -591,3 +590,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A thread with its own descriptors ended its process's locks](unshared-thread-ends-locks.md)
 - [An upgrade ended a program that calls `modify_ldt`](upgrade-refuses-modify-ldt.md)
 - [After a failover, forked workers stayed slow for good](workers-copy-their-table.md)
+
+## Other
+
+- [A forking server served only the clients that had left](serving-only-those-who-left.md)

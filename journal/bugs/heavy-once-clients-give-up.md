@@ -33,3 +33,4 @@ With eight clients and a standstill alone, or sixteen and the resets alone, the 
 - **A new process goes before older ones that wait,** so a newer write can pass an aborted one. To measure that, 400 sleeping children were woken at once, each for under 1 ms of work, and from 0.1 s later 40 more were forked.
   In the sandbox 311 to 343 of the old ones began after the first new one, in three runs. On Linux none did in five, on one core or four, and with seven times the work 15 and 0 did. There the parent waits its turn too.
   The rule would be that a new thread counts as not having slept only while the line is short (`Scheduler::admit`). It was not built or measured. It would put returning clients behind all that have left, which may prolong [a recovery](serving-only-those-who-left.md).
+  [Mended since](overloaded-threads.md), by a rule that still lets them pass those.

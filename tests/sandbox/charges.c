@@ -48,3 +48,32 @@ TEST(the_counter_has_the_stated_rate) {
     outer += seconds_of(CLOCK_MONOTONIC);
     if (counted < 0.2 || counted > outer) FAIL("it counted %f s in %f", counted, outer);
 }
+
+enum { IN_LINE = 20 };
+static int requests[IN_LINE][2], answers[2];
+
+static void *answer_briefly(void *number) {
+    for (char request; read(requests[(long)number][0], &request, 1) == 1;) {
+        for (double end = seconds_of(CLOCK_THREAD_CPUTIME_ID) + 200e-6; seconds_of(CLOCK_THREAD_CPUTIME_ID) < end;) {}
+        CHECK_EQ(write(answers[1], &(char){(long)number}, 1), 1);
+    }
+    return NULL;
+}
+
+/* Prints when it is told in how many rounds the answers came in another order than the requests. */
+TEST(count_disorder) {
+    int bad_rounds = 0;
+    sigset_t told;
+    sigemptyset(&told), sigaddset(&told, SIGTERM), sigprocmask(SIG_BLOCK, &told, NULL);
+    CHECK_EQ(pipe(answers), 0);
+    for (long i = 0; i < IN_LINE; i++) CHECK(!pipe(requests[i]) && !pthread_create(&(pthread_t){0}, NULL, answer_briefly, (void *)i));
+    dprintf(1, "serving\n");
+    while (sigtimedwait(&told, NULL, &(struct timespec){0, 100000}) < 0) {
+        int is_bad = 0;
+        for (int i = 0; i < IN_LINE; i++) CHECK_EQ(write(requests[i][1], "", 1), 1);
+        for (char i = 0, answer; i < IN_LINE; is_bad |= answer != i++) CHECK_EQ(read(answers[0], &answer, 1), 1);
+        bad_rounds += is_bad;
+    }
+    dprintf(1, "%d\n", bad_rounds);
+    pause();
+}

@@ -1,5 +1,5 @@
 /* Who gets a CPU when there are too few. The cases count turns, and time nothing. */
-#include "check.h"
+#include "sleepers.h"
 
 #include <linux/futex.h>
 #include <pthread.h>
@@ -326,4 +326,137 @@ TEST(a_small_read_costs_no_more_for_a_long_queue) {
     long began = nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     while (read(ends[1], bytes, 100) > 0) {}
     CHECK(nanoseconds(CLOCK_THREAD_CPUTIME_ID) - began < 2000000000);
+}
+
+/* How many of these numbers come after one that is larger. */
+static int count_passed(volatile long *order, int count) {
+    int passed = 0;
+    for (long i = 0, most = 0; i < count; i++) passed += order[i] < most, most = order[i] > most ? order[i] : most;
+    return passed;
+}
+
+static void note_turn(volatile long *order, long number) { order[1 + __atomic_fetch_add(order, 1, __ATOMIC_RELAXED)] = number; }
+
+/* With more CPUs, whoever has the one that the host holds up is passed, as on Linux. */
+static int has_one_cpu(void) { return sysconf(_SC_NPROCESSORS_ONLN) == 1; }
+
+/* As a forking server's children are, for requests that the next may replace, while those for idle connections end. */
+TEST(new_processes_begin_in_order) {
+    enum { IDLE = 200, NEW = 200 };
+    volatile long *order = shared_words();
+    int gate[2];
+    char token;
+    CHECK(!pipe(gate) && !pipe(back));
+    for (int i = 0; i < IDLE; i++) {
+        IN_CHILD(close(gate[1]); put(back[1], "r"); CHECK_EQ(read(gate[0], &token, 1), 0));
+        expect(back[0], "r");
+    }
+    usleep(100000);
+    close(gate[1]);
+    for (int i = 0; i < NEW; i++) IN_CHILD(note_turn(order, i));
+    while (wait(NULL) > 0) {}
+    CHECK_EQ(*order, NEW);
+    int passed = count_passed(order + 1, NEW);
+    if (has_one_cpu() && passed > NEW / 20) FAIL("%d were passed", passed);
+}
+
+TEST(a_new_process_passes_none_that_have_input) {
+    enum { IDLE = 100 };
+    volatile long *order = shared_words();
+    int requests[IDLE][2];
+    char token;
+    CHECK(!pipe(back));
+    for (int i = 0; i < IDLE; i++) {
+        CHECK(!pipe(requests[i]));
+        pid_t child = IN_CHILD(CHECK_EQ(read(requests[i][0], &token, 1), 1); note_turn(order, 0));
+        await_sleep(child);
+    }
+    for (int i = 0; i < IDLE; i++) CHECK_EQ(write(requests[i][1], "", 1), 1);
+    IN_CHILD(note_turn(order, 1));
+    while (wait(NULL) > 0) {}
+    CHECK_EQ(*order, IDLE + 1);
+    int passed = count_passed(order + 1, IDLE + 1);
+    if (has_one_cpu() && passed > IDLE / 10) FAIL("%d were passed", passed);
+}
+
+static volatile long *takers;
+static pthread_mutex_t *mutex;
+static void take_mutex(int unused) { (void)unused; CHECK_EQ(pthread_mutex_lock(mutex), 0); }
+static void give_mutex(int unused) { (void)unused; CHECK_EQ(pthread_mutex_unlock(mutex), 0); }
+static void (*take)(int lock), (*give)(int lock);
+
+static void take_once(int lock, long number) { take(lock), note_turn(takers, number), give(lock); }
+
+static long sleep_on_lock(void) {
+    int lock = open("lock", O_RDWR);
+    take_once(lock, 0);
+    return close(lock);
+}
+
+static long come_for_lock(void) {
+    int lock = open("lock", O_RDWR);
+    CHECK_EQ(read(there[0], &(char){0}, 1), 1);
+    take_once(lock, 1);
+    return close(lock);
+}
+
+/* The holder wakes a newcomer, lets go, and wants the lock again at once. Neither may have it before those that slept. */
+static void sleepers_go_first(int as_processes) {
+    enum { SLEEPERS = 12, TRIES = 5 };
+    int own = open("lock", O_CREAT | O_RDWR, 0600), bad_tries = 0;
+    pthread_mutexattr_t shared;
+    takers = shared_words(), mutex = (pthread_mutex_t *)shared_words();
+    CHECK(!pthread_mutexattr_init(&shared) && !pthread_mutexattr_setpshared(&shared, as_processes));
+    CHECK(!pthread_mutex_init(mutex, &shared) && !pipe(there));
+    for (int try = 0; try < TRIES; try++) {
+        struct caller *threads[SLEEPERS + 1];
+        *takers = 0, take(own);
+        for (int i = 0; i <= SLEEPERS; i++) {
+            long (*job)(void) = i < SLEEPERS ? sleep_on_lock : come_for_lock;
+            if (as_processes) await_sleep(IN_CHILD(job()));
+            else threads[i] = start_sleeper(job);
+        }
+        usleep(50000);
+        CHECK_EQ(write(there[1], "", 1), 1);
+        give(own), take_once(own, 1);
+        for (int i = 0; i <= SLEEPERS; i++) CHECK(as_processes ? wait(NULL) > 0 : result_of(threads[i]) == 0);
+        CHECK_EQ(*takers, SLEEPERS + 2);
+        bad_tries += count_passed(takers + 1, SLEEPERS + 2) > 0;
+    }
+    if (has_one_cpu() && bad_tries > TRIES / 2) FAIL("they were passed in %d of %d tries", bad_tries, TRIES);
+}
+
+TEST(threads_that_slept_long_on_a_mutex_have_it_first) { take = take_mutex, give = give_mutex, sleepers_go_first(0); }
+TEST(processes_that_slept_long_on_a_mutex_have_it_first) { take = take_mutex, give = give_mutex, sleepers_go_first(1); }
+TEST(processes_that_slept_long_on_a_file_lock_have_it_first) { take = take_lock, give = give_lock, sleepers_go_first(1); }
+
+/* Each waits for its own pipe, and then for the lock or for nothing. */
+static int starts[64][2], started;
+enum { FILLERS = 40, OLD = FILLERS, HOLDER, NEWER };
+
+static long act_when_told(void) {
+    int role = started++;
+    if (role == HOLDER) take_mutex(0);
+    CHECK_EQ(read(starts[role][0], &(char){0}, 1), 1);
+    if (role == HOLDER) give_mutex(0);
+    else if (role >= OLD) take_once(0, role);
+    else for (long end = nanoseconds(CLOCK_MONOTONIC) + 400000; nanoseconds(CLOCK_MONOTONIC) < end;) {}
+    return 0;
+}
+
+TEST(a_brief_sleep_on_a_lock_does_not_undo_a_long_wait_for_a_cpu) {
+    enum { TRIES = 3 };
+    int bad_tries = 0;
+    takers = shared_words(), mutex = &(pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER, take = take_mutex, give = give_mutex;
+    for (int i = 0; i <= NEWER; i++) CHECK_EQ(pipe(starts[i]), 0);
+    for (int try = 0; try < TRIES; try++) {
+        struct caller *threads[NEWER + 1];
+        *takers = started = 0;
+        for (int i = 0; i <= NEWER; i++) threads[i] = start_sleeper(act_when_told);
+        for (int i = 0; i <= NEWER; i++) CHECK_EQ(write(starts[i][1], "", 1), 1);
+        for (int i = NEWER; i >= 0; i--) CHECK_EQ(result_of(threads[i]), 0);
+        CHECK_EQ(*takers, 2);
+        bad_tries += takers[1] != OLD;
+    }
+    if (has_one_cpu() && bad_tries > TRIES / 2) FAIL("it was passed in %d of %d tries", bad_tries, TRIES);
 }

@@ -11,6 +11,7 @@ use syscalls::x86_64::Sysno;
 
 use crate::alarm::Alarm;
 use crate::call::{Call, Stop};
+use crate::file::Ready;
 use crate::seccomp::Verdict;
 use crate::signal::Fate;
 use crate::task::Life;
@@ -48,8 +49,8 @@ pub enum Next {
 /// Why a thread has left its CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sleep {
-    /// Or on a semaphore. Others may be waiting for what it gets.
-    OnFutex,
+    /// A futex, a file lock or a semaphore. Others may be waiting for what it gets.
+    OnLock,
     /// It waits for nothing, but lets others go first.
     Yielding,
     Other,
@@ -176,6 +177,17 @@ impl Kernel {
         self.waits.has_timed_out(tid)
     }
 
+    /// Whether a thread has been woken only to find that its input has ended, with nothing left to read.
+    pub fn is_out_of_input(&self, tid: Tid) -> bool {
+        match self.waits.channels_of(tid) {
+            Some(&[(Channel::Inet(socket), _)]) => self.is_exhausted(socket),
+            Some([_]) => self.files.kept_by(tid).is_some_and(|file| {
+                file.body.readiness(self, file, tid) & (Ready::READ | Ready::HANG_UP) == Ready::HANG_UP
+            }),
+            _ => false,
+        }
+    }
+
     /// A thread of a stopped process first finishes a call that others wait for.
     pub(crate) fn is_held_back(&self, tid: Tid) -> bool {
         self.is_stopped(tid) && !self.fs.has_claim(tid) && !self.memory.is_replacing(tid)
@@ -200,12 +212,12 @@ impl Kernel {
         self.tasks.add_run_time(tid, ran);
     }
 
-    /// For a thread that has just got [`Next::Leave`].
+    /// For a thread that has just got [`Next::Leave`], or has just been woken.
     pub fn sleep_of(&self, tid: Tid, now: Moment) -> Sleep {
         match self.waits.channels_of(tid) {
-            Some([(Channel::Futex(..), _)]) => Sleep::OnFutex,
+            Some([(Channel::Futex(..) | Channel::Locks(_), _)]) => Sleep::OnLock,
             Some([_, (Channel::SystemV(..), _)]) if self.system_v.semaphores.wanted.contains_key(&tid) => {
-                Sleep::OnFutex
+                Sleep::OnLock
             }
             Some([]) if self.alarms.get(Alarm::Wake(tid)).is_some_and(|due| due <= now) => Sleep::Yielding,
             _ => Sleep::Other,

@@ -3,6 +3,7 @@
 //! Threads whose sleep has only timed out have a line of their own, which moves more slowly. Hundreds that poll a
 //! lock can keep it long for ever. The thread that has the lock must not wait for them all, and they must not join
 //! the lock's own waiters as fast as those leave. Those that work off the largest backlogs have one that moves faster.
+//! So have those that have made way for a lock's heir.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +18,8 @@ const MOST_PASSING: u32 = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Place {
     First,
-    ForBacklog,
+    /// Last in the line that moves fastest.
+    Soon,
     Last,
     AmongTimedOut,
 }
@@ -44,7 +46,7 @@ impl Queue {
         self.backlog += expected;
         match place {
             Place::First => fast.push_front((tid, expected)),
-            Place::ForBacklog => fast.push_back((tid, expected)),
+            Place::Soon => fast.push_back((tid, expected)),
             Place::Last => usual.push_back((tid, expected)),
             Place::AmongTimedOut => timed_out.push_back((tid, expected)),
         }
@@ -81,7 +83,7 @@ mod tests {
     #[test]
     fn every_line_moves_and_that_for_backlogs_fastest() {
         let (places, mut queue, mut turns) =
-            ([Place::AmongTimedOut, Place::Last, Place::ForBacklog], Queue::default(), [0; 3]);
+            ([Place::AmongTimedOut, Place::Last, Place::Soon], Queue::default(), [0; 3]);
         (0..).zip(places).for_each(|(number, place)| queue.push(Tid(number), Duration::ZERO, place));
         for _ in 0..901 {
             let tid = queue.take(|_| true).unwrap();

@@ -12,12 +12,15 @@
 //! Spaces get CPUs in the order in which they came, and so do computing threads. But every other turn goes to the one
 //! that slept most briefly, so that a thousand idle processes which wake together hold up no busy one. A thread that others
 //! may be waiting for goes before even that.
+//!
+//! A client that has waited long may give its request up and send a newer one, which the old one must not undo. So
+//! nobody has [much of a lead](LONGEST_LEAD) over a thread that may have a request, and a lock goes to its long sleepers.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kernel::{Sleep, SpaceId, Tid};
+use kernel::{Kernel, Sleep, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::FxHashMap;
 use state::Moment;
@@ -25,7 +28,7 @@ use state::Moment;
 use crate::carrier::Carrier;
 use crate::contention::Contention;
 use crate::host::Clock;
-use crate::line::{AWAITED, BRIEFEST_SLEEP, Line};
+use crate::line::{AFTER_ALL, AWAITED, BRIEFEST_SLEEP, LONGEST_LEAD, Line, Standing};
 use crate::link::status;
 use crate::queue::{Place, Queue};
 use crate::relay::Relay;
@@ -42,12 +45,12 @@ const BRIEF_DISCOUNT: u32 = 16;
 /// A thread that has run this long without blocking is computing, and no output is expected of it soon.
 const LONG_BURST: Duration = Duration::from_millis(1);
 /// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
-/// to run. One that has contended for this long takes the CPU from its waker, as on Linux.
+/// to run. One that has contended for this long is the lock's [heir](Scheduler::heir), and takes the CPU from its waker.
 const LONG_CONTENTION: Duration = Duration::from_millis(10);
 /// How many spaces may be in line as awaited. More are no lock's heirs, but a crowd that a futex has woken.
 const MOST_AWAITED: usize = 8;
-/// And how many as new, which haven't slept at all. More are a crowd that is being forked.
-const MOST_NEW: usize = 8;
+/// So many spaces in line are a crowd.
+const SMALLEST_CROWD: usize = 8;
 /// About how long a process's first faults take, on a busy machine.
 const COLD_START: Duration = Duration::from_millis(3);
 /// So many heirs may go in a row. Any other process may join their lock's queue, which must get shorter to end.
@@ -59,14 +62,20 @@ struct Thread {
     /// How long it usually runs before it blocks, and how long it has run since it last did.
     usual_burst: Duration,
     burst: Duration,
-    /// Since when it has made no call but to sleep on a futex.
+    /// Since when it has made no call but to sleep on a lock, with its wait for that turn. Else, behind a long
+    /// queue, the briefest sleep would cost it its place to all who have come since.
     contends_since: Option<Moment>,
     /// Whether it has been woken in vain since then. If not, it only waits.
     has_lost: bool,
     /// When it last blocked, and for how long, unless it only yielded.
     blocked_at: Moment,
     last_sleep: Option<Duration>,
-    sleeps_on_futex: bool,
+    sleeps_on_lock: bool,
+    /// When it was last woken, and when it last joined a queue.
+    woken_at: Moment,
+    queued_at: Moment,
+    /// It was woken by the end of its input, or in a crowd at a barrier, and so has no request.
+    is_empty_handed: bool,
     /// Its sleep was only a way to let others go first.
     has_yielded: bool,
     /// The socket that it last read had much more waiting than others.
@@ -111,6 +120,7 @@ struct Turn {
     /// How much more of it is put down to a [cold start](Scheduler::note_cold_turn).
     cold: Duration,
     has_forked: bool,
+    is_heir: bool,
     /// Whether it comes out of the computing threads' share.
     is_shared: bool,
     /// As its thread has.
@@ -131,6 +141,7 @@ pub(crate) struct Scheduler {
     is_space_by_sleep: bool,
     is_computing_by_sleep: bool,
     heirs_in_a_row: u32,
+    heir: Option<(Tid, SpaceId)>,
     /// The space that was last given a carrier.
     last_served: SpaceId,
     relay: Relay,
@@ -163,6 +174,7 @@ impl Scheduler {
             is_space_by_sleep: false,
             is_computing_by_sleep: false,
             heirs_in_a_row: 0,
+            heir: None,
             last_served: SpaceId::default(),
             relay: Relay::default(),
             cpus: (0..cpus).map(|_| None).collect(),
@@ -268,42 +280,62 @@ impl Scheduler {
         }
     }
 
-    /// Lines up a thread that has been asleep.
-    pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, clock: &Clock) {
+    /// Lines up a thread that has been asleep, or is new.
+    pub fn admit(&mut self, tid: Tid, kernel: &Kernel, clock: &Clock) {
+        let (space, has_timed_out) = (kernel.space_of(tid), kernel.has_timed_out(tid));
+        let is_beside = self.own_space() == Some(space);
         // Between brief threads of one space there is nothing to decide, and so no need for the time.
         let is_next_anyway = self.is_in_brief_turn(clock)
-            && self.own_space() == Some(space)
+            && is_beside
             && self.threads.get(&tid).is_some_and(|thread| thread.is_brief() && !thread.has_lost);
         self.has_news |= !is_next_anyway;
         let now = if is_next_anyway { clock.latest() } else { clock.now() };
-        // A new thread hasn't slept at all, and must not wait behind a crowd that has.
-        let is_in_crowd = !self.threads.contains_key(&tid) && self.line.count_briefest() >= MOST_NEW;
         let is_for_backlog =
             self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.turn.as_ref()).is_some_and(|it| it.has_backlog);
-        let thread =
-            self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
-        thread.space = space;
+        let (mut woken_at, has_heir) = (now, self.heir().is_some());
+        let thread = self.threads.entry(tid).or_insert_with(|| {
+            woken_at = AFTER_ALL;
+            // It may have slept since before a restore.
+            let sleeps_on_lock = kernel.sleep_of(tid, now) == Sleep::OnLock;
+            let contends_since = sleeps_on_lock.then_some(Moment(0));
+            Thread { blocked_at: now, sleeps_on_lock, contends_since, ..Thread::default() }
+        });
+        (thread.space, thread.woken_at) = (space, woken_at);
         // A lock's other sleepers are woken only after this one has had the lock.
-        let is_called = std::mem::take(&mut thread.sleeps_on_futex) && !has_timed_out;
-        let is_awaited = is_called && self.line.count_awaited() < MOST_AWAITED;
-        let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
-        thread.last_sleep = (!thread.has_yielded && !is_in_crowd).then_some(slept);
+        let is_called = std::mem::take(&mut thread.sleeps_on_lock) && !has_timed_out;
         thread.contends_since.take_if(|_| has_timed_out);
-        let is_overdue = |since: &mut Moment| thread.has_lost && now >= *since + LONG_CONTENTION;
-        let is_overdue = thread.contends_since.take_if(is_overdue).is_some();
+        let is_overdue =
+            is_called && thread.contends_since.take_if(|it| now >= *it + LONG_CONTENTION).is_some();
+        let is_heir = is_overdue && !has_heir;
+        let is_awaited = is_heir || is_called && self.line.count_awaited() < MOST_AWAITED;
+        let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
+        thread.last_sleep = (!thread.has_yielded).then_some(slept);
+        thread.is_empty_handed = match is_called {
+            true => !is_awaited && !thread.has_lost,
+            false => !is_beside && !self.line.is_empty() && kernel.is_out_of_input(tid),
+        };
         if thread.burst < LONG_BURST {
             self.busy_until = now + LONG_BURST;
         }
         let place = match () {
-            () if is_overdue => Place::First,
+            () if is_heir => Place::First,
+            () if is_overdue && thread.has_lost => Place::Soon,
             () if has_timed_out && !thread.has_yielded => Place::AmongTimedOut,
-            () if is_called && (thread.has_backlog || is_for_backlog) => Place::ForBacklog,
+            () if is_called && (thread.has_backlog || is_for_backlog) => Place::Soon,
             () => Place::Last,
         };
         self.enqueue(tid, place, now);
-        if is_overdue && self.own_space() == Some(space) {
+        if is_heir {
+            (self.heir, self.has_news) = (Some((tid, space)), true);
+            clock.now();
             self.own_cpu().turn.iter_mut().for_each(|turn| turn.ends = Moment(0));
         }
+    }
+
+    /// The thread that has been woken after a [long wait](LONG_CONTENTION) for a lock, if it has yet to run.
+    /// No other turn begins before its own, since any other thread could take the lock.
+    fn heir(&self) -> Option<(Tid, SpaceId)> {
+        self.heir.filter(|(tid, space)| self.queues.get(space).and_then(Queue::first) == Some(*tid))
     }
 
     fn enqueue(&mut self, tid: Tid, place: Place, now: Moment) {
@@ -311,18 +343,23 @@ impl Scheduler {
             return;
         }
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
+        thread.queued_at = now;
         // What a thread yields for may be a computing one.
         if std::mem::take(&mut thread.has_yielded) && !self.computing.is_empty() || thread.burst >= LONG_BURST
         {
             return self.computing.push_back((tid, thread.space));
         }
         let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
-        let sleep = thread.last_sleep.unwrap_or(Duration::MAX);
+        let standing = Standing {
+            sleep: thread.last_sleep.unwrap_or(Duration::MAX),
+            woken_at: thread.woken_at,
+            may_have_request: !std::mem::take(&mut thread.is_empty_handed),
+        };
         if queue.is_empty() {
-            self.line.join(thread.space, sleep, now);
+            self.line.join(thread.space, standing, now);
             queue.since = now;
         } else {
-            self.line.note_sleep(thread.space, sleep, queue.since);
+            self.line.note_thread(thread.space, standing, queue.since);
         }
         queue.push(tid, expected, place);
     }
@@ -344,7 +381,7 @@ impl Scheduler {
 
     /// The first such space that others may be waiting for.
     pub fn unserved_heir(&self) -> Option<SpaceId> {
-        let mut heirs = self.line.awaited();
+        let mut heirs = self.heir().map(|(_, space)| space).into_iter().chain(self.line.awaited());
         heirs.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
@@ -371,10 +408,21 @@ impl Scheduler {
         let now = clock.now();
         self.relay.note_turn(now);
         self.has_news = true;
-        let due = self.share.due().filter(|_| self.is_full() && self.next_computing(space).is_some());
+        let heir = self.heir();
+        if heir.is_some_and(|(_, other)| other != space) {
+            return None;
+        }
+        let is_due = |_: &_| heir.is_none() && self.is_full() && self.next_computing(space).is_some();
+        let due = self.share.due().filter(is_due);
         let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
-        let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
-        let thread = &self.threads[&tid];
+        let tid = match heir {
+            Some((heir, _)) => self.dequeue(space, |tid| tid == heir),
+            None if is_shared => self.take_computing(space, now),
+            None => self.take_woken(space, now),
+        }?;
+        self.heir.take_if(|(heir, _)| *heir == tid);
+        let thread = self.threads.get_mut(&tid).expect("it was admitted");
+        thread.woken_at = thread.woken_at.min(thread.queued_at);
         let safe = due.unwrap_or(LONG_BURST.saturating_sub(thread.burst)).max(LONG_WAIT);
         let (brief_until, has_backlog) = (thread.is_brief().then(|| now + LONG_BURST), thread.has_backlog);
         self.own_cpu().since.get_or_insert(now);
@@ -386,6 +434,7 @@ impl Scheduler {
             unmeasured: Duration::ZERO,
             cold: Duration::ZERO,
             has_forked: false,
+            is_heir: heir.is_some(),
             is_shared,
             has_backlog,
             calls: 0,
@@ -451,9 +500,12 @@ impl Scheduler {
         let (tid, _) = self.computing.remove(place)?;
         self.is_computing_by_sleep ^= true;
         if self.is_computing_by_sleep {
-            // One that goes on computing loses its lead.
+            // One that goes on computing loses its lead, and one that has never blocked has none.
+            let first = self.computing.front().and_then(|(tid, _)| self.threads.get(tid));
+            let limit = first.map_or(now, |first| first.queued_at + LONGEST_LEAD);
+            let may_pass = |it: &&Thread| it.woken_at <= limit && !it.usual_burst.is_zero();
             let sleep = |(place, (tid, _)): (usize, &(Tid, _))| {
-                let thread = self.threads.get(tid)?;
+                let thread = self.threads.get(tid).filter(may_pass)?;
                 Some((thread.last_sleep? + thread.burst, place))
             };
             let briefest = self.computing.iter().enumerate().filter_map(sleep).min();
@@ -487,6 +539,22 @@ impl Scheduler {
         }
     }
 
+    /// The host has kept the carrier from its core for so much of the turn, as a CPU limit does in each period.
+    /// That is not computing, and only computing ends a turn: a thread that loses its CPU is passed by all who wait.
+    pub fn note_withheld(&mut self, withheld: Duration, now: Moment) {
+        if let Some(turn) = self.cpus[self.own.1].as_mut().and_then(|cpu| cpu.turn.as_mut())
+            && let Some(thread) = self.threads.get_mut(&turn.tid)
+        {
+            if withheld >= LONG_WAIT {
+                thread.burst = thread.burst.saturating_sub(withheld);
+            }
+            if thread.burst < LONG_BURST && turn.ends != Moment(0) && !turn.has_forked {
+                let until = now + (LONG_BURST - thread.burst);
+                (turn.ends, turn.is_safe_until) = (turn.ends.max(until), turn.is_safe_until.max(until));
+            }
+        }
+    }
+
     /// The lock has been held for this long over giving a space a process, which is no thread's doing.
     pub fn excuse_all(&mut self, waited: Duration) {
         for turn in self.cpus.iter_mut().flatten().filter_map(|cpu| cpu.turn.as_mut()) {
@@ -500,7 +568,7 @@ impl Scheduler {
     /// A space's first turn in a process goes mostly to the host's faults. In a crowd, that must not pass for computing:
     /// they would get several cores, and spend their time waking each other.
     pub fn note_cold_turn(&mut self, now: Moment) {
-        if self.line.len() >= MOST_NEW {
+        if self.line.len() >= SMALLEST_CROWD {
             self.own_cpu().turn.iter_mut().for_each(|turn| turn.cold = COLD_START);
             self.relay.note_cold_crowd(now);
         }
@@ -508,7 +576,7 @@ impl Scheduler {
 
     /// Nor must the work of the parent that makes the crowd.
     pub fn note_fork(&mut self, now: Moment) {
-        if self.line.len() >= MOST_NEW
+        if self.line.len() >= SMALLEST_CROWD
             && let Some(turn) = self.charge(self.own.1, now)
         {
             turn.has_forked = true;
@@ -576,7 +644,12 @@ impl Scheduler {
     pub fn suspend_turn(&mut self, now: Moment) {
         if let Some(turn) = self.own_cpu().turn.take() {
             self.threads.entry(turn.tid).and_modify(|thread| thread.last_sleep = Some(AWAITED));
-            self.enqueue(turn.tid, Place::First, now);
+            let has_heir = self.heir().is_some();
+            self.enqueue(turn.tid, if has_heir { Place::Soon } else { Place::First }, now);
+            // It may have yet to take its lock, or to pass it on.
+            if turn.is_heir && !has_heir {
+                self.heir = self.own_space().map(|space| (turn.tid, space));
+            }
         }
     }
 
@@ -584,7 +657,7 @@ impl Scheduler {
     pub fn end_turn(&mut self, sleep: Option<Sleep>, now: Moment) {
         let Some(Turn { tid, calls, has_forked, .. }) = self.own_cpu().turn.take() else { return };
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
-        if calls > u64::from(sleep == Some(Sleep::OnFutex)) {
+        if calls > u64::from(sleep == Some(Sleep::OnLock)) {
             thread.contends_since = None;
         }
         thread.has_lost = thread.contends_since.is_some();
@@ -595,13 +668,18 @@ impl Scheduler {
                     let is_awaited = !has_forked && self.line.count_awaited() < MOST_AWAITED;
                     thread.last_sleep = Some(if is_awaited { AWAITED } else { BRIEFEST_SLEEP });
                 }
-                return self.enqueue(tid, Place::Last, now);
+                // Each fork is for a newer request.
+                if has_forked {
+                    thread.woken_at = now;
+                }
+                let place = if self.heir().is_some() { Place::Soon } else { Place::Last };
+                return self.enqueue(tid, place, now);
             }
             Some(Sleep::Yielding) => return thread.has_yielded = true,
-            Some(Sleep::OnFutex) => _ = thread.contends_since.get_or_insert(now),
+            Some(Sleep::OnLock) => _ = thread.contends_since.get_or_insert(thread.queued_at),
             Some(Sleep::Other) => {}
         }
-        (thread.blocked_at, thread.sleeps_on_futex) = (now, sleep == Some(Sleep::OnFutex));
+        (thread.blocked_at, thread.sleeps_on_lock) = (now, sleep == Some(Sleep::OnLock));
         // One long burst may have been the host's doing.
         let believed = (thread.usual_burst * 4).clamp(BRIEF_BURST, LONG_BURST * 2);
         thread.usual_burst = (thread.usual_burst * 3 + std::mem::take(&mut thread.burst).min(believed)) / 4;
@@ -634,6 +712,9 @@ impl Scheduler {
     pub fn wanting(&self, clock: &Clock) -> Option<SpaceId> {
         if !self.has_ready_threads() || self.is_full() {
             return None;
+        }
+        if let Some((_, space)) = self.heir() {
+            return (!self.has_free_carrier(space)).then_some(space);
         }
         let mut computing = self.computing.iter().map(|&(_, space)| space);
         let mut computing = || computing.find(|&space| !self.has_free_carrier(space));
@@ -715,7 +796,8 @@ impl Scheduler {
     pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
         let queue = self.queues.get(&space).filter(|queue| !queue.is_empty());
         let next = queue.and_then(|queue| self.threads.get(&queue.first()?));
-        let is_heir = next.is_some_and(|it| it.last_sleep == Some(AWAITED) && it.contends_since.is_some());
+        let is_heir = self.heir().is_some()
+            || next.is_some_and(|it| it.last_sleep == Some(AWAITED) && it.contends_since.is_some());
         self.heirs_in_a_row = if is_heir { (self.heirs_in_a_row + 1) % HEIRS_IN_A_ROW } else { 0 };
         // A CPU that goes to a computing thread must not use up either kind of turn.
         self.is_space_by_sleep = self.is_space_by_sleep != queue.is_some() || self.heirs_in_a_row > 0;

@@ -10,6 +10,7 @@ use crate::programs::{Running, compile, folder, sandbox_with};
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_freeze_is_not_charged,
+        a_freeze_costs_no_thread_its_turn,
         a_limit_on_cpu_time_strikes_in_time_with_two_threads,
         rdtsc_counts_at_the_rate_in_cpuinfo,
     ]
@@ -34,13 +35,32 @@ fn cpu_seconds_of(pid: Pid) -> f64 {
     user_and_system.map(|ticks| (ticks.parse::<f64>().unwrap() + 1.0) / 100.0).sum()
 }
 
+fn freeze(family: &[Pid], span: Duration) {
+    family.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    std::thread::sleep(span);
+    family.iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+}
+
+/// As under a CPU limit. If freezes counted as computing, about one in thirteen would have a thread passed.
+fn a_freeze_costs_no_thread_its_turn() {
+    let program = compile(&folder("sandbox/charges.c"));
+    let mut running = Running::start(sandbox_with(&["--cpus", "1"], &program).arg("count_disorder"));
+    running.wait_for("its threads", |it| it.stdout().contains("serving").then_some(()));
+    let (family, span) = (family_of(running.pid()), Duration::from_millis(3));
+    for _ in 0..300 {
+        freeze(&family, span);
+        std::thread::sleep(span);
+    }
+    kill_process(running.pid(), Signal::TERM).unwrap();
+    let bad_rounds: u32 = running.wait_for("its report", |it| it.stdout().lines().nth(1)?.parse().ok());
+    assert!(bad_rounds < 8, "300 freezes had a thread passed in {bad_rounds} rounds");
+}
+
 fn a_freeze_is_not_charged() {
     let mut running = start("report_when_told");
     running.wait_for("its threads", |it| it.stdout().contains("computing").then_some(()));
     let family = family_of(running.pid());
-    family.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
-    std::thread::sleep(Duration::from_secs(1));
-    family.iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+    freeze(&family, Duration::from_secs(1));
     kill_process(running.pid(), Signal::TERM).unwrap();
     let charged: f64 = running.wait_for("its report", |it| it.stdout().lines().nth(1)?.parse().ok());
     let used: f64 = family.into_iter().map(cpu_seconds_of).sum();

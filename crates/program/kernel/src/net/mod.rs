@@ -232,6 +232,14 @@ impl Kernel {
         !stack.has_socket(socket) || Ready::from(stack.readiness(socket)).bits() & events != 0
     }
 
+    /// Whether the peer will send no more, and all that it has sent has been read.
+    pub(crate) fn is_exhausted(&self, socket: tcp::SocketId) -> bool {
+        let stack = &self.net.stack;
+        stack.has_socket(socket)
+            && Ready::from(stack.readiness(socket)).contains(Ready::READ_HANG_UP)
+            && stack.unread(socket, 1).iter().all(|bytes| bytes.is_empty())
+    }
+
     /// Every change to the stack goes through here, so that none of its events is left unannounced.
     pub(crate) fn with_stack<T>(&mut self, change: impl FnOnce(&mut tcp::Stack) -> T) -> T {
         let result = change(&mut self.net.stack);

@@ -52,7 +52,10 @@ impl Host {
     /// The CPU time that the carrier's thread has used since this was last asked.
     pub fn measure_own_turn(&mut self) -> Duration {
         let (carrier, now) = (self.scheduler.own_carrier(), self.clock.now());
-        Carrier::of(carrier).measure(self.scheduler.take_unmeasured(carrier, now), now, own_cpu_time)
+        let span = self.scheduler.take_unmeasured(carrier, now);
+        let ran = Carrier::of(carrier).measure(span, now, own_cpu_time);
+        self.scheduler.note_withheld(span - ran, now);
+        ran
     }
 
     pub fn take_missed(&mut self) -> Option<(GuestAddr, bool)> {
