@@ -65,10 +65,10 @@ fn a_long_log_is_applied_while_it_is_read_as_far_as_it_is_committed() {
             found.image = store.take_loaded(loader.load(found.image).unwrap());
         }
         let taken = peak_memory() - before;
-        assert!(taken < 80, "it took {taken} MB");
+        assert!(taken < 64, "it took {taken} MB");
 
         // A peer may yet want the last few.
-        assert!(found.mark.index <= EPOCHS - uncommitted.max(8));
+        assert!(found.mark.index <= EPOCHS - uncommitted.max(3));
         let any_epoch = entry(Entry { index: 2, term: 2, bytes: vec![0; 9].into() });
         assert_eq!(found.mark.note, first.after(&[any_epoch]).unwrap().note);
         assert!(found.entries.iter().map(|it| it.index).eq(found.mark.index + 1..=EPOCHS));

@@ -12,9 +12,13 @@ use super::reader::Reader;
 use super::{Entry, Settling};
 use crate::{Error, checksum};
 
-/// So much of a log is held, or one part in so many of the checkpoint's size.
-pub const SHORT_LOG: u64 = 16 << 20;
+const SHORT_LOG: u64 = 4 << 20;
 const PART_OF_CHECKPOINT: u64 = 8;
+
+/// How much of a log is held beside a checkpoint of this size.
+pub fn most_held(checkpoint_size: u64) -> u64 {
+    SHORT_LOG.max(checkpoint_size / PART_OF_CHECKPOINT)
+}
 
 pub enum Payload {
     Held(Bytes),
@@ -41,7 +45,7 @@ pub struct Allowance(Option<(Settling, AtomicU64)>);
 
 impl Allowance {
     pub fn new(settling: Option<Settling>, checkpoint_size: u64) -> Self {
-        Self(settling.map(|it| (it, SHORT_LOG.max(checkpoint_size / PART_OF_CHECKPOINT).into())))
+        Self(settling.map(|it| (it, most_held(checkpoint_size).into())))
     }
 
     /// For one who wants only to know which batches there are.

@@ -163,7 +163,7 @@ pub fn read(
         return Err(damage.clone());
     }
     let left_over = std::mem::take(&mut checkpoint.left_over);
-    let (recovered, committed) = replay.finish(chain.is_some())?;
+    let (recovered, committed) = replay.finish(size, chain.is_some())?;
     let checkpoint =
         chain.map_or_else(|| Checkpoint::PutOff(checkpoint.into(), committed), Checkpoint::Loaded);
     Ok(Found { recovered, segments: scan.segments, end, damage, checkpoint, left_over })

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::batch::Record;
 use super::disk::Disk;
-use super::payloads::{Payload, Rereader, SHORT_LOG};
+use super::payloads::{Payload, Rereader, most_held};
 use super::recovery::{Extent, of_replay};
 use super::{Entry, EpochIn, Mark, Recovered, StoreError};
 use crate::{Error, Image};
@@ -15,6 +15,8 @@ use crate::{Error, Image};
 const MOST_UNWRITTEN: u64 = 256 << 20;
 /// Committed entries need not be applied now, so they wait no longer than this for a disk that takes none of their files.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A replica that runs keeps as much of its log for a peer that is away.
+const LONGEST_END: u64 = 16 << 20;
 const GLANCE: Duration = Duration::from_millis(2);
 
 pub struct Replay<'a> {
@@ -77,8 +79,15 @@ impl<'a> Replay<'a> {
 
     /// Of a long log only the end is handed over, which a peer may yet want. The committed entries before that are
     /// applied, or else returned if the image has yet to be loaded.
-    pub fn finish(mut self, has_image: bool) -> Result<(Recovered, Committed), StoreError> {
-        let mut committed = Committed { entries: self.settle(), epoch_in: self.epoch_in };
+    pub fn finish(
+        mut self,
+        checkpoint_size: u64,
+        has_image: bool,
+    ) -> Result<(Recovered, Committed), StoreError> {
+        let mut committed = Committed {
+            entries: self.settle(most_held(checkpoint_size).min(LONGEST_END)),
+            epoch_in: self.epoch_in,
+        };
         let Self { disk, mut recovered, entries, mut rereader, .. } = self;
         if has_image {
             committed.apply_with(disk, &mut recovered.image, &mut rereader)?;
@@ -94,14 +103,14 @@ impl<'a> Replay<'a> {
         Ok((recovered, committed))
     }
 
-    /// Moves the mark past the entries that it returns.
-    fn settle(&mut self) -> Vec<Entry<Payload>> {
+    /// Moves the mark past the entries that it returns, and leaves at least about `end` bytes.
+    fn settle(&mut self, end: u64) -> Vec<Entry<Payload>> {
         let is_long = self.entries.iter().any(|entry| matches!(entry.bytes, Payload::Left { .. }));
         let Some(settling) = self.disk.options.settling.filter(|_| is_long) else { return Vec::new() };
         let mut bytes = 0;
         let is_of_end = |entry: &&Entry<Payload>| {
             bytes += entry.bytes.len() as u64;
-            bytes <= SHORT_LOG
+            bytes <= end
         };
         let most = self.entries.len() - self.entries.iter().rev().take_while(is_of_end).count();
         let outline =
