@@ -9,6 +9,8 @@ Area: Disks and files
   A backup that loads in the background goes ahead of other loads once 64 MB of new entries wait for it.
 - **Weighed.** Mapping the segments would need no second reading, but they are written over while peers still want their entries, and a failed read would be a signal.
   Taking turns would bound the machine's memory, and leave each replica needing more than it runs in.
+- **Figures.** Six writers and a service of 100 MB ran in 490 to 650 MB on each node, on three crowded cores, one run each. Release 0.4 reached the machines' 1,028 MB, and 9 replicas were killed.
+  With 16 MB held, the peak was 850 to 870, and with 4 MB it was 730 to 840. That is still up to half as much again. Each starting replica has a segment in memory, and the rest was not traced.
 - **Test.** `long_log` in `hosting`, which measures the process's peak.
 - **Cost.** A long log is read twice. A replica with a small image applies it before its first hello, and not after. A peer that lacks more than that end gets the lines that have changed, and not entries.
 - **Left.** If an entry can't be applied yet, for a lost base file or a disk that takes no files, the whole log is held as before. So is that of a kept copy, or of files that were set aside, while it is read.
