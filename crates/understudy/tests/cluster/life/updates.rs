@@ -822,7 +822,7 @@ fn an_update_leaves_a_database_of_an_unknown_kind_whole() {
 
 #[test]
 fn a_recovery_gives_up_the_updates_that_its_copy_has_missed() {
-    let cluster = TestCluster::with(lab::dev::Layout { nodes: 5, ..Default::default() });
+    let cluster = three_nodes();
     for version in ["1", "2"] {
         fs::write(cluster.scratch(version), version).unwrap();
     }
@@ -831,17 +831,13 @@ fn a_recovery_gives_up_the_updates_that_its_copy_has_missed() {
     let starts = || cluster.ok("logs app").matches("begun").count();
     let status = cluster.await_state("app", State::Protected);
     let (survivor, lost) = (status.backups[0], [status.primary.unwrap(), status.backups[1]]);
-    let spares =
-        Vec::from_iter(cluster.fleet().nodes.into_keys().filter(|it| *it != survivor && !lost.contains(it)));
-    cluster.ok(&format!("dev fault kill {survivor} {} {}", spares[0], spares[1]));
+    cluster.ok(&format!("dev fault kill {survivor}"));
     cluster.ok("update app --allow-restart --copy 2:/version");
     cluster.ok("update app --allow-restart -e MISSED=yes --label tier=gold");
-    cluster.ok(&format!("dev fault kill {} {}", lost[0], lost[1]));
-    cluster.ok(&format!("dev fault restart {survivor} {} {}", spares[0], spares[1]));
-    await_value(
-        || cluster.fleet(),
-        |it| it.reports.len() == 3 && !lost.iter().any(|node| it.is_alive(*node)),
-    );
+    cluster.ok("dev fault kill nodes");
+    cluster.ok(&format!("dev fault wipe {} {}", lost[0], lost[1]));
+    cluster.ok("dev fault restart nodes");
+    cluster.await_state("app", State::Holding);
     let recover = || cluster.command("recover app --accept-loss").output().unwrap();
     let said = await_value(recover, |it| it.status.success()).stdout;
     assert!(String::from_utf8_lossy(&said).contains("given up"));
