@@ -7,6 +7,7 @@ Part of [the journal](../README.md). `scripts/journal-index` writes this page.
 - [An independent check of the archive, by a model](check-archive.md)
 - [An independent check of moving by waits](check-of-moves.md)
 - [An independent check of the second site](check-of-the-second-site.md)
+- [Independent checks of release 0.4, and of the first fixes after it](checks-after-0.4.md)
 - [An independent check before the release](checks-before-the-release.md)
 - [An independent check of the parity, voting from the log, and changed lines](checks-of-0.4-disks.md)
 - [The checks of the fixes for known losses](checks-of-0.4-losses.md)

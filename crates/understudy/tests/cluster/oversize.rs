@@ -1,7 +1,9 @@
 //! What is too large, or too much, for the control plane stops no service and no repair.
 
+use control::fleet::NodeState;
 use control::health::State;
 use control::home::ClusterConfig;
+use control::status::ServiceStatus;
 use control::store::{self, Store, keys};
 use etcd_client::{Client, Txn};
 use lab::dev::{Layout, Machine};
@@ -92,16 +94,22 @@ fn the_longest_lists_of_destinations_start_and_move_and_a_longer_one_is_refused(
     // A node without etcd hears of each new placement only from its replica's peers.
     let before = cluster.await_state("s0", State::Protected);
     let [deaf, drained] = [0, 1].map(|it| before.backups[it]);
-    let process = cluster.supervisor("s0", deaf);
+    let is_on_both = |it: &ServiceStatus| it.members.contains(&deaf) && it.members.contains(&drained);
+    let shared =
+        Vec::from_iter(cluster.services().into_iter().filter(is_on_both).map(|it| it.name.to_string()));
+    let processes = || Vec::from_iter(shared.iter().map(|name| cluster.supervisor(name, deaf)));
+    let first_processes = processes();
     cluster
         .lab
         .partition(&[crate::harness::machine(deaf).to_string().parse().unwrap()], &["etcd".parse().unwrap()])
         .unwrap();
     let mut drain = cluster.command(&format!("drain {drained}")).spawn().unwrap();
-    await_value(|| cluster.status("s0").members, |members| !members.contains(&drained));
+    // A drain moves a few at a time, in an order of its own, and none beside a node that is taken for down.
+    let has_moved = |name: &String| !cluster.status(name).members.contains(&drained);
+    await_value(|| shared.iter().any(has_moved) || cluster.node(deaf).state == NodeState::Down, |it| *it);
     cluster.lab.heal_all().unwrap();
     assert!(drain.wait().unwrap().success());
-    assert_eq!(cluster.supervisor("s0", deaf), process);
+    assert_eq!(processes(), first_processes);
     for daemon in (1..=3).map(Machine::Control) {
         let log = std::fs::read_to_string(cluster.lab.folder(daemon).join("log")).unwrap();
         assert!(!log.contains("too large"), "{log}");

@@ -1,0 +1,29 @@
+# Independent checks of release 0.4, and of the first fixes after it
+Area: Independent checks
+
+**In short.** Load with faults lost nothing. Recovery, health checks and a service's own calls gave sixteen new bugs, and the fixes gave more.
+
+Each check was by a model that wrote none of the code, on real daemons and on cores of its own. The rest of the machine was full, so the waits prove little.
+
+## Release 0.4
+
+| Check | What held | What broke |
+|---|---|---|
+| The clients' record | 448 faults and 3.2 million answers, with 2 GB on a real disk among them | [A clock that was ahead](../bugs/certificate-from-the-future.md), [a `connect` after a hold](../bugs/reset-forgets-a-newer-syn.md), [last requests in a long hold](../bugs/long-hold-loses-last-requests.md), [a timer's flag](../bugs/timer-that-a-clock-cancels.md), [`status`](../bugs/status-of-an-unseen-primary.md) |
+| Real programs | PostgreSQL and MariaDB through 50 faults, with no error at a client | [A call served twice](../bugs/call-served-twice-in-a-failover.md), [a sound PostgreSQL restarted](../bugs/request-behind-a-long-one.md), [a daemon killed unwarned](../bugs/restarted-daemon-is-killed.md) |
+| The operator's tools | A takeover of 36 services that lost 5.2 s at most; five restores of 1 GB | [A recovery that owes an update](../bugs/recovery-owes-an-update.md), [a pruned backup](../bugs/staged-backups-prune.md), [points behind a paused backup](../bugs/paused-backup-stops-points.md) and [with long epochs](../bugs/long-epochs-get-no-points.md), [`import --secret`](../bugs/import-ignores-secret.md), [`import` in an upgrade](../bugs/import-skips-the-upgrade-guard.md), a restore of what a standby had given back, and gaps with two of five machines lost |
+
+### Leads that nobody has followed
+
+- After 500 s with no gateway, three connections had not gone on 80 s later.
+- With `tcp_rto_max_ms=2000`, which the manual advises, a client's kernel may give up on a closed connection's last request within seconds.
+- With a backup's clock 30 days behind, a drain of the primary had not ended after 20 s.
+- By reading: a reload by `exec` that replaces every process, as `haproxy -sf` does, ends the service.
+- By reading: one stray datagram at a UDP port that is never read has an idle server taken for unhealthy.
+- By reading: `takeover` keeps a file open for each service, so it meets the usual limit of 1,024 descriptors.
+
+## The fixes
+
+| Fixes | What the check found |
+|---|---|
+| A service's calls, and health | Two new bugs in [the wait behind an aborted request](../bugs/aborted-write-behind-a-pooled-one.md), both mended. A returning gateway [still doubles a call](../bugs/call-served-twice-in-a-failover.md). |
