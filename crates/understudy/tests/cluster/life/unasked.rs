@@ -237,7 +237,8 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
     let copied = cluster.command("cp --accept-loss scribe:/tmp/saved saved").output().unwrap();
     assert_eq!(fs::read_to_string(cluster.scratch("saved")).unwrap(), "new\n", "{copied:?}");
     assert!(String::from_utf8_lossy(&copied.stderr).contains("has no majority"), "{copied:?}");
-    cluster.ok("export scribe scribe.export");
+    cluster.refused("export scribe scribe.export", "--accept-loss");
+    cluster.ok("export --accept-loss scribe scribe.export");
     cluster.lab.heal_all().unwrap();
     cluster.ok(&format!("dev fault restart {primary}"));
     // What it reported before it was killed may only now be lapsing.
