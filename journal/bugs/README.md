@@ -453,6 +453,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After a failover, the program took the replay in the order of its descriptors](replay-in-descriptor-order.md)
 - [A failover lost what a peer had sent just before its reset](request-before-a-reset.md)
 - [A reset outlasted the answer before it](reset-after-spent-tries.md)
+- [A reset could pass the last request that another gateway had yet to replay](reset-ahead-of-a-replay.md)
 - [After a hold, a `connect` from a used port waited for its client's own timer](reset-forgets-a-newer-syn.md)
 - [A reset looked like a clean end](reset-reads-as-end.md)
 - [AF_XDP went round a new firewall](rings-pass-a-new-firewall.md)

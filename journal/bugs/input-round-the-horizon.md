@@ -18,3 +18,10 @@ Area: TCP and gateways
 - **Tests.** `gate`, in `ingress`; `stale::a_stale_fin_*`, in `tcp`; the simulator's `old-bytes`, whose clients half-close and fragment; `a_services_packet_to_another_*`, `a_backlog_tells_no_place_*` and `a_segment_that_came_in_fragments_*`, in `gateway`.
 - **Cost.** A gateway's standstill of over 0.1 s now loses its datagrams if other input went in meanwhile. An ordinary close moves the horizon, and so can cost a frozen gateway's last request. A segment in fragments crosses the tunnel nearly twice.
 - **Left as it is.** A datagram is not dropped for a queue on its path, or that gateway would carry none for 15 s. Nor is a name server's answer dropped, since a resolver would wait 5 s.
+
+## The simulator
+
+Its clients in `old-bytes` now half-close, fragment, and reset through the other gateway, and its polling program reads nothing in a pause. No service calls another there yet.
+The first bytes of a request that a FIN completes count as input when a lost last request is judged, since the service can't tell them from a request.
+
+With the guard against overtaken answers taken out, only 3 of 900 seeds failed, so that guard's test could have missed it by chance. It now plays only frozen gateways beside a far one and a crowd: 14 of 100 seeds fail, and none of 500 with the guard.

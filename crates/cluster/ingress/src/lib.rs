@@ -109,6 +109,10 @@ impl<C> Entry<C> {
         }
     }
 
+    fn is_reset(&self) -> bool {
+        self.headers().and_then(|it| it.tcp).is_some_and(|it| it.reset)
+    }
+
     /// About when it came to a gateway, at the earliest.
     fn came(&self) -> Nanos {
         self.arrived - self.journey().map_or(0, |it| nanos(it.elapsed))
@@ -448,9 +452,12 @@ impl<C> Ingress<C> {
     }
 
     /// Whether it could make a request stale that a gateway has yet to replay. That came after the last input went in.
+    /// And any reset may have taken another gateway than its connection's last request.
     fn may_overtake_replay(&self, entry: &Entry<C>) -> bool {
         let last_input = self.horizon.inheritance().min(self.restored_from);
-        entry.is_request() && entry.dates(&self.horizon).1 > last_input + HARMLESS - self.horizon.reach()
+        entry.is_reset()
+            || entry.is_request()
+                && entry.dates(&self.horizon).1 > last_input + HARMLESS - self.horizon.reach()
     }
 
     /// A packet ages from its arrival at a gateway, but only while the service could answer anyone.
@@ -481,8 +488,7 @@ impl<C> Ingress<C> {
 
     fn insert(&mut self, index: usize, mut entry: Entry<C>) {
         if let Some(before) = index.checked_sub(1).map(|it| &self.queue[it]) {
-            let is_reset = entry.headers().and_then(|it| it.tcp).is_some_and(|it| it.reset);
-            entry.sent = if is_reset { entry.sent.max(before.sent) } else { entry.sent };
+            entry.sent = if entry.is_reset() { entry.sent.max(before.sent) } else { entry.sent };
             entry.turn = entry.turn.max(before.turn);
         }
         entry.turn = self.queue.get(index).map_or(entry.turn, |next| entry.turn.min(next.turn));

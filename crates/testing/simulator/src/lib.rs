@@ -69,6 +69,10 @@ pub struct Options {
     // Makes a run in which steps could breed steps about 50 times likelier. Off because no other episode is then
     // played. Only the test of that guard turns it on. See journal/bugs/lost-last-requests.md.
     pub tries_crowds: bool,
+    /// Each episode of `old-bytes` is a frozen gateway's, beside a far one and a crowd of impatient clients.
+    // Makes a run in which a probe's answer is overtaken about 40 times likelier. Off because no other episode is then
+    // played. Only the test of that guard turns it on. See journal/bugs/input-round-the-horizon.md.
+    pub tries_probes: bool,
     /// Processes take part before they have loaded their images.
     pub loads_late: bool,
     pub mix: Mix,

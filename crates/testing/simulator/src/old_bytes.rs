@@ -49,6 +49,7 @@ impl World {
         let (far, distance) =
             (self.random.random_range(0..GATEWAYS), self.one_of_millis(&[0, 0, 0, 10, 30, 60, 80, 80]));
         let distance = if self.options.tries_crowds { Duration::ZERO } else { distance };
+        let distance = if self.options.tries_probes { Duration::from_millis(80) } else { distance };
         self.network.distances[far] = distance;
         let timeout = self.one_of_millis(&[200, 200, 300, 1000]) + 2 * distance;
         for (manner, think_time) in
@@ -78,6 +79,7 @@ impl World {
 
     fn episode(&mut self, timeout: Duration) -> Result<(), Failure> {
         let kind = if self.options.tries_crowds { 1 } else { self.random.random_range(0..3) };
+        let kind = if self.options.tries_probes { 0 } else { kind };
         let of_node = (kind != 0).then(|| self.plan_for_node());
         let of_gateways = (kind != 1).then(|| self.plan_for_gateways());
         let name = of_gateways.as_ref().or(of_node.as_ref()).expect("there is one of them").0;
@@ -91,6 +93,7 @@ impl World {
         self.trace(format_args!("EPISODE {name}, temper: {:?}", self.setup.temper));
         // Other input would make old bytes stale, and so hide a rule that fails to.
         let is_crowded = is_of_node_only && name == BUSY && self.setup.temper == Temper::Restless;
+        let is_crowded = is_crowded || self.options.tries_probes;
         let is_quiet = !is_crowded && self.random.random_bool(0.4);
         let only_one = self.clients.iter().position(|it| matches!(it.manner, Manner::Impatient(_)));
         // And it would excuse the loss of a frozen gateway's last requests.
@@ -176,7 +179,7 @@ impl World {
     fn plan_for_gateways(&mut self) -> (&'static str, Vec<Planned>) {
         let (gateway, (delay, length)) = (self.random.random_range(0..GATEWAYS), self.draw_span());
         let one = |fault| vec![(delay, fault, length)];
-        match self.random.random_range(0..7) {
+        match self.random.random_range(0..if self.options.tries_probes { 4 } else { 7 }) {
             0 | 1 => (FROZEN, one(Fault::Pause(MACHINES + gateway))),
             2 | 3 => {
                 let mut freeze =

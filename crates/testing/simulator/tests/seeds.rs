@@ -121,9 +121,12 @@ fn assert_caught(bug: Bug, complaint: &str) {
 }
 
 fn assert_caught_in(mix: Mix, bug: Bug, complaint: &str) {
+    assert_caught_with(Options { mix, ..Options::default() }, bug, complaint);
+}
+
+fn assert_caught_with(options: Options, bug: Bug, complaint: &str) {
     sabotage::choose(bug);
-    let is_caught =
-        |seed| run(seed, Options { mix, ..Options::default() }).is_err_and(|it| it.0.contains(complaint));
+    let is_caught = |seed| run(seed, options).is_err_and(|it| it.0.contains(complaint));
     assert!((0..1000).any(is_caught), "nothing noticed {bug:?}");
 }
 
@@ -134,7 +137,9 @@ fn a_confirmed_write_that_two_frozen_gateways_undo_is_caught() {
 
 #[test]
 fn an_old_write_that_an_overtaken_answer_to_a_probe_releases_is_caught() {
-    assert_caught_in(Mix::OldBytes, Bug::BelieveOvertakenAnswer, "was put behind");
+    let options = Options { mix: Mix::OldBytes, tries_probes: true, ..Options::default() };
+    passing(0..12, options);
+    assert_caught_with(options, Bug::BelieveOvertakenAnswer, "was put behind");
 }
 
 #[test]

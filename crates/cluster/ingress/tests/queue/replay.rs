@@ -208,6 +208,19 @@ fn a_last_request_is_not_lost_because_its_gateway_has_no_lease_and_answers_late(
 }
 
 #[test]
+fn a_reset_waits_for_a_last_request_that_another_gateway_has_yet_to_replay() {
+    let mut bench = after_a_crash(Bench::new(), 100);
+    bench.bring(0, (2, RESET), repeat(95));
+    bench.answer_replay(0);
+    bench.ingress.note_fence_passed(bench.now);
+    bench.wait(20);
+    bench.bring(1, (2, 'a'), repeat(115));
+    bench.answer_replay(1);
+    bench.wait(1);
+    assert_eq!(bench.take(), "a!");
+}
+
+#[test]
 fn a_gateway_that_wakes_just_before_the_wait_for_it_ends_has_time_to_date_its_last_request() {
     let mut bench = after_a_crash(Bench::new(), 1700);
     bench.answer_replay(0);
