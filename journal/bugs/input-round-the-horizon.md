@@ -11,13 +11,13 @@ Area: TCP and gateways
 | Fragments of a segment | They have no ports, so nothing judged or replayed them. | The gateway joins them, and the primary does if they took two gateways or an older one. |
 | Another service's packet | The gateway dated it when it passed the fence. | It keeps the date of the tunnel's queue, also between threads. |
 | Two senders' packets in the mail, or among services | Each counted as one queue, though they are read sender by sender. | A place vouches only for one sender. |
-| A datagram | Only its age was judged, and later fragments moved no horizon. | It is dropped if we have held it and a much newer request has gone in. |
+| A datagram | Only its age was judged, and later fragments moved no horizon. | It is dropped if its gateway has held it and a much newer request has gone in. |
 | Packets in the card of a machine that paused for 0.1 to 1 s | Only a longer standstill left the next packets in doubt. | One of 0.1 s does, for a tenth of its length. No virtual machine was tried. |
 | A packet with no date | It passed for new. | It is stale. `Sandbox::deliver` takes only the queue's `Judged`. |
 
 - **Tests.** `gate`, in `ingress`; `stale::a_stale_fin_*`, in `tcp`; the simulator's `old-bytes`, whose clients half-close and fragment; `a_services_packet_to_another_*`, `a_backlog_tells_no_place_*` and `a_segment_that_came_in_fragments_*`, in `gateway`.
 - **Cost.** A gateway's standstill of over 0.1 s now loses its datagrams if other input went in meanwhile. An ordinary close moves the horizon, and so can cost a frozen gateway's last request. A segment in fragments crosses the tunnel nearly twice.
-- **Left as it is.** A datagram is not dropped for a queue on its path, or that gateway would carry none for 15 s. Nor is a name server's answer dropped, since a resolver would wait 5 s.
+- **Left as it is.** A datagram is not dropped for a queue on its path, or that gateway would carry none for 15 s. A first draft dropped those of a replay too, and lost 103 of 5,898 in six handovers beside a queue. Nor is a name server's answer dropped, since a resolver would wait 5 s.
 
 ## The simulator
 

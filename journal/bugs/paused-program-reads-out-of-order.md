@@ -18,3 +18,9 @@ These were weighed by reading, and only the last of each row was built.
 | Which requests | Those that come during a pause. But the pause often begins just after the old request has gone in, and nothing tells of a wait for a core in time. | All that the program isn't through with. |
 | Cuts | To keep them off, as in a replay. A pause ends only with a cut, and answers would wait for as long as we hold the program. | Only a replay keeps them off, for 0.5 s. |
 | A program that never sleeps | CPU time alone. A heavy writer that runs for a hundredth of the time would hear nobody for 25 s after one reset. | Once it has read all and has run on for 10 ms, a quarter of our time counts, and all of it towards the rest between steps. |
+
+## The first draft stalled a heavy writer's clients
+
+Redis ran beside a process that rewrote 50 MB without end, on links of 100 Mbit/s, and a client gave up three times a second. The others waited up to 1.2, 1.9 and once 14 s, against 0.5 s in release 0.4.
+Each step took a second, and began its 10 ms anew, so input came faster than it went in. Now those 10 ms count from the last sleep, a program that was computing anyway gets only 10 ms more after it has read a step, and a step that ends with no sleep counts by a quarter of its length.
+Two runs then gave a median of 0.18 s, as in 0.4, and longest waits of 1.2 and 1.4 s. Test: `input_does_not_fall_ever_further_*`.

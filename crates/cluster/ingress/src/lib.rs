@@ -34,7 +34,7 @@ use wire::traffic::{LONGEST_LEASE, OutboundBody};
 
 use self::carriers::Carriers;
 pub use self::holds::{Holds, STANDSTILL};
-use self::horizon::{Ahead, Horizon};
+use self::horizon::{Ahead, Horizon, TOGETHER};
 pub use self::judged::Judged;
 use self::probes::{Delay, Probes};
 use self::replay::{BRIEF, LONGEST_WAIT, ReplayWait};
@@ -257,10 +257,10 @@ impl<C> Ingress<C> {
     }
 
     /// Precedes each turn's [`Self::poll`]. The program must have had its own turn since the last.
-    pub fn note_progress(&mut self, now: Moment, Progress { activity, unread, ran }: Progress) {
-        let is_reading = self.unfinished.note_progress(reading(now), activity, unread);
-        if self.steps.note_progress(reading(now), activity, is_reading, ran) {
-            self.unfinished.forget_all(unread);
+    pub fn note_progress(&mut self, now: Moment, progress: Progress) {
+        let is_reading = self.unfinished.note_progress(reading(now), progress);
+        if self.steps.note_progress(reading(now), progress.activity, is_reading, progress.ran) {
+            self.unfinished.forget_all(progress.unread);
         }
     }
 
@@ -349,7 +349,7 @@ impl<C> Ingress<C> {
                 .unfinished
                 .take_need_of_step(first.came() + first.journey().map_or(0, |it| nanos(it.doubt)))
         {
-            self.steps.begin_unplanned(now);
+            self.steps.begin_unplanned(now, self.unfinished.is_restless());
             if self.steps.bar_input() {
                 return None;
             }
@@ -574,9 +574,8 @@ impl<C> Ingress<C> {
                 self.unfinished.note_segment(headers.inbound_flow(), &segment, new);
             }
             Some(Headers { source, .. }) => {
-                // Its sender can't be asked, so only our own delay drops it, and not a path's. A resolver would wait 5 s.
-                let is_held =
-                    entry.is_replayed || nanos(journey.waited) > HARMLESS || journey.postmark.is_none();
+                // Its sender can't be asked, so only its gateway's delay drops it, and not a path's. A resolver would wait 5 s.
+                let is_held = nanos(journey.waited) > TOGETHER || journey.postmark.is_none();
                 let is_name = source.port() == NAME_SERVERS_PORT;
                 journey.is_stale |= is_request && ahead == Ahead::MuchNewer && is_held && !is_name;
                 if let Some(Postmark { session, at }) = journey.postmark {

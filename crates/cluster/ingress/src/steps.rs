@@ -19,7 +19,7 @@ pub(crate) const APART: Nanos = nanos(Duration::from_millis(30));
 pub(crate) const LONGEST: Nanos = nanos(Duration::from_millis(500));
 /// Over any longer time, steps get one part in so many. Or those that they have made clients give up would draw more.
 const REST: Nanos = 8;
-/// A program that runs for this long after it has read all of a step may be one that never sleeps.
+/// A program that runs for this long in steps with nothing to read, and doesn't sleep, may never do so.
 const AFTER_READING: Nanos = nanos(Duration::from_millis(10));
 /// Its steps last at most so many times their limit, however little it gets to run.
 const MOST_STRETCH: Nanos = 4;
@@ -32,7 +32,6 @@ pub enum Activity {
     Asleep,
     /// It is awake, and not for a client.
     Computing,
-    /// It has requests in hand, or may have and is kept from running.
     Serving,
 }
 
@@ -40,6 +39,7 @@ pub enum Activity {
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     pub activity: Activity,
+    pub is_paused: bool,
     /// The bytes in its sockets.
     pub unread: u64,
     /// For how long it has had a core since the last turn. Only [a step](crate::Ingress::awaits_program) needs that.
@@ -52,8 +52,8 @@ struct Step {
     looked: Nanos,
     /// For how much longer the program may only compute.
     share: Nanos,
-    /// For how long it has run with nothing to read.
-    after_reading: Nanos,
+    /// How much of the time for all steps it has used.
+    used: Nanos,
 }
 
 #[derive(Default)]
@@ -65,6 +65,8 @@ pub(crate) struct Steps {
     time_left: Option<Nanos>,
     /// When steps will have all of their time again.
     rested: Nanos,
+    /// Counts up to [`AFTER_READING`].
+    after_reading: Nanos,
 }
 
 impl Steps {
@@ -115,33 +117,47 @@ impl Steps {
     }
 
     /// Ends a step with what has gone in, unless the time for steps is used up. Others may follow.
-    pub fn begin_unplanned(&mut self, now: Nanos) {
+    /// A program that `is_restless` was computing before, so no sleep is to be expected of it.
+    pub fn begin_unplanned(&mut self, now: Nanos, is_restless: bool) {
         self.begin(now, self.left + 2);
+        if let Some(step) =
+            self.current.as_mut().filter(|_| is_restless && !sabotage::is(Bug::StepsBreedSteps))
+        {
+            (step.share, self.after_reading) = (step.share.min(AFTER_READING), AFTER_READING);
+        }
     }
 
     fn begin(&mut self, now: Nanos, shares: u32) {
         let time_left = self.time_left(now);
-        let step = Step { began: now, looked: now, share: time_left / Nanos::from(shares), after_reading: 0 };
+        let step = Step { began: now, looked: now, share: time_left / Nanos::from(shares), used: 0 };
         self.current = (time_left > 0).then_some(step);
     }
 
     /// Says whether that ends a step.
     pub fn note_progress(&mut self, now: Nanos, activity: Activity, is_reading: bool, ran: Duration) -> bool {
+        if activity == Activity::Asleep {
+            self.after_reading = 0;
+        }
         let (Some(step), Some(time_left)) = (&mut self.current, &mut self.time_left) else { return false };
         let looked = std::mem::replace(&mut step.looked, now);
         let passed = (now - looked).max(0);
         let ran = nanos(ran).min(passed);
-        let may_never_sleep = !is_reading && step.after_reading >= AFTER_READING;
-        let (used, tiring) =
+        let may_never_sleep = !is_reading && self.after_reading >= AFTER_READING;
+        let (used, mut tiring) =
             if may_never_sleep { (ran.max(passed / MOST_STRETCH), passed) } else { (ran, ran) };
-        step.after_reading = if is_reading { 0 } else { step.after_reading + ran };
-        (step.share, *time_left) = (step.share - used, *time_left - used);
-        self.rested = (self.rested.max(looked) + tiring * REST).min(now + LONGEST * REST);
+        self.after_reading += if is_reading || activity == Activity::Asleep { 0 } else { ran };
+        (step.share, step.used, *time_left) = (step.share - used, step.used + used, *time_left - used);
         let is_over = match activity {
             Activity::Asleep => true,
             Activity::Computing if !is_reading => step.share <= 0,
             _ => *time_left <= 0,
         };
+        // If each step took a whole pause, input would come faster than it went in. A program that sleeps catches up.
+        if is_over && activity != Activity::Asleep {
+            let uncounted = ((now - step.began).min(LONGEST) / MOST_STRETCH - step.used).max(0);
+            (*time_left, tiring) = (*time_left - uncounted, tiring + uncounted * MOST_STRETCH);
+        }
+        self.rested = (self.rested.max(looked) + tiring * REST).min(now + LONGEST * REST);
         self.current.take_if(|_| is_over).is_some()
     }
 

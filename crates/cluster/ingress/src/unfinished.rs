@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use state::{RecordKey, RecordSink, RecordSource};
 use wire::packet::{Flow, Segment, TcpSeqNumber};
 
-use crate::steps::{APART, Activity};
+use crate::steps::{APART, Activity, Progress};
 use crate::time::{LONG_AGO, Nanos};
 
 /// It exists while the epoch has an abandoned request that the program may not be through with.
@@ -47,6 +47,8 @@ pub(crate) struct Unfinished {
     /// For how long the program has only computed, in all, and when it was last looked at.
     computed: Nanos,
     looked: Nanos,
+    /// The first of those, when it last slept.
+    computed_at_sleep: Nanos,
     /// So many unread bytes don't keep it from sleeping, as in a stream that it has paused.
     ignored: u64,
     is_saved_as_abandoned: bool,
@@ -63,6 +65,7 @@ impl Unfinished {
             abandoned: inherited.filter(|_| is_abandoned),
             computed: 0,
             looked: now,
+            computed_at_sleep: 0,
             ignored: 0,
             is_saved_as_abandoned: is_abandoned,
         }
@@ -78,19 +81,29 @@ impl Unfinished {
     }
 
     /// Says whether the program has yet to read some input.
-    pub fn note_progress(&mut self, now: Nanos, activity: Activity, unread: u64) -> bool {
+    pub fn note_progress(
+        &mut self,
+        now: Nanos,
+        Progress { activity, is_paused, unread, .. }: Progress,
+    ) -> bool {
         let passed = (now - std::mem::replace(&mut self.looked, now)).max(0);
         self.ignored = self.ignored.min(unread);
         let is_reading = unread > self.ignored;
         if activity == Activity::Asleep {
+            self.computed_at_sleep = self.computed;
             self.forget_all(unread);
-        } else if activity == Activity::Computing && !is_reading {
+        } else if activity == Activity::Computing && !is_reading && (!is_paused || self.is_restless()) {
             self.computed += passed;
             let through = self.computed - COMPUTING;
             self.inherited.take_if(|it| it.computed <= through);
             self.abandoned.take_if(|it| it.computed <= through);
         }
         is_reading
+    }
+
+    /// Whether it has computed for long since it last slept. Work that a pause interrupts is then taken for no request's.
+    pub fn is_restless(&self) -> bool {
+        self.computed - self.computed_at_sleep >= APART
     }
 
     /// The program has slept, or has had all the time that it gets, and has left so many bytes unread.

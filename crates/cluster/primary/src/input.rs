@@ -67,7 +67,6 @@ impl<S: Sandbox> Primary<S> {
         let activity = match () {
             () if self.has_input || open.is_busy || open.is_behind => Activity::Serving,
             () if !open.reading.is_awake => Activity::Asleep,
-            () if self.is_paused => Activity::Serving,
             () => Activity::Computing,
         };
         let mut ran = Duration::ZERO;
@@ -79,7 +78,8 @@ impl<S: Sandbox> Primary<S> {
             }
             ran = self.run_time.count(Duration::ZERO, now - looked);
         }
-        Progress { activity, unread: open.reading.received.saturating_sub(open.reading.read), ran }
+        let unread = open.reading.received.saturating_sub(open.reading.read);
+        Progress { activity, is_paused: self.is_paused, unread, ran }
     }
 
     /// Follows each turn.

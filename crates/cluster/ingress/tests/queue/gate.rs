@@ -69,4 +69,12 @@ fn no_datagram_is_dropped_for_the_delay_of_its_path_and_no_name_servers_for_ours
     bench.push_bytes(1, name_servers_answer(), frozen(500));
     bench.poll();
     assert_eq!(bench.take(), "nde");
+
+    // A handover passes it on as it has come.
+    bench.cut(&[]);
+    bench.fail_over(0);
+    bench.send(1, (0, 'd'));
+    bench.finish_replay();
+    bench.wait(1000);
+    assert_eq!(bench.take(), "d");
 }

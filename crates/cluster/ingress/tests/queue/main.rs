@@ -181,7 +181,10 @@ impl Bench {
 
     fn poll(&mut self) {
         let ran = if self.is_held { Duration::ZERO } else { Duration::MAX };
-        self.ingress.note_progress(self.now, Progress { activity: self.activity, unread: self.unread, ran });
+        self.ingress.note_progress(
+            self.now,
+            Progress { activity: self.activity, is_paused: self.is_held, unread: self.unread, ran },
+        );
         while let Some(event) = self.ingress.poll(self.now) {
             match event {
                 Event::Packet(it) => self.input.push((name_of(it.packet()), *it.journey())),

@@ -195,6 +195,25 @@ fn a_program_that_keeps_up_needs_no_step_though_it_never_sleeps() {
     }
 }
 
+/// It reads only between its pauses, which last 0.2 s, and a client gives up every 50 ms.
+#[test]
+fn input_does_not_fall_ever_further_behind_a_heavy_writer_that_never_sleeps() {
+    let mut bench = Bench { activity: Computing, ..Bench::new() };
+    bench.wait(100);
+    bench.poll();
+    bench.is_held = true;
+    let mut longest = Duration::ZERO;
+    for turn in 0..400 {
+        bench.unread = if turn % 4 == 0 { 0 } else { bench.unread };
+        bench.wait(50);
+        ['a', RESET].into_iter().for_each(|name| bench.send(0, (1, name)));
+        bench.unread += bench.input.len() as u64;
+        longest = bench.input.drain(..).map(|(_, it)| it.elapsed).fold(longest, Duration::max);
+        bench.cut(&[]);
+    }
+    assert!((200 * MS..2500 * MS).contains(&longest), "{longest:?}");
+}
+
 #[test]
 fn a_client_that_closes_after_its_answer_has_abandoned_nothing() {
     let mut bench = Bench { activity: Serving, ..Bench::new() };
