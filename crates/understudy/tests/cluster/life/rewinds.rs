@@ -216,6 +216,13 @@ fn either_of_two_archives_makes_up_for_the_others_damage_and_counts_back_on_its_
     cluster.run_redis("kv", "--archive 1h");
     assert_eq!(increment(&cluster.connect("kv", 6379)).unwrap(), 1);
     cluster.ok("rm kv");
+    // By this machine's clock, the slow archive has points of that time.
+    let listings: Value = serde_json::from_str(&cluster.ok("restore kv --list --json")).unwrap();
+    let slow_point = time(&listings[1]["to"]).unwrap();
+    let age = Time::now().since(slow_point).as_millis() - 1000;
+    cluster.refused(&format!("restore kv --at {age}ms --as early"), "has no point of kv in the 10 s up to");
+
+    // An archive that is asked for a damaged point lists it no more.
     let folders = [cluster.lab.disk(Machine::Archive(1)), cluster.scratch("a2/data")];
     for (number, folder) in folders.iter().enumerate() {
         let files = fs::read_dir(folder.join("histories/kv")).unwrap().map(|it| it.unwrap().path());
@@ -226,11 +233,6 @@ fn either_of_two_archives_makes_up_for_the_others_damage_and_counts_back_on_its_
         assert_eq!(increment(&cluster.connect(&format!("copy{number}"), 6379)).unwrap(), 2);
         fs::write(&base, sound).unwrap();
     }
-    // By this machine's clock, the slow archive has points of that time.
-    let listings: Value = serde_json::from_str(&cluster.ok("restore kv --list --json")).unwrap();
-    let slow_point = time(&listings[1]["to"]).unwrap();
-    let age = Time::now().since(slow_point).as_millis() - 1000;
-    cluster.refused(&format!("restore kv --at {age}ms --as early"), "has no point of kv in the 10 s up to");
 }
 
 #[test]
