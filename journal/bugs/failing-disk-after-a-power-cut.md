@@ -6,10 +6,9 @@ Area: Disks and files
 - **Cause.** When all have rebooted, a rally must hear each replica. This one synced its log as it opened its store, and the error ended its process before its first hello.
 - **Fix.** The writer's thread makes that sync, before anything else, and tries until it succeeds (`Log::confirm`). The replica counts neither its log nor its vote as saved before that.
   If the sync has failed once, the last batch is read back, since a disk that resets may drop its cache. If it is gone, the process ends.
-  If the store can't be opened at all, the second such process says hello for 2 s, as one that has nothing and can't save. It counts as loading, so it founds nothing, and reports nothing to its node.
-- **Why that is safe.** It says what an emptied disk says, and less, since it never pledges. It can't save from its first hello on, so no founder counts it.
-  A replica with a marker doesn't do this. To speak under a new id would cost it its vote, which a passing error must not.
-- **Weighed.** Staying until the disk gives reads would have spared the restarts. But the node mends damaged folders, and finds that a store was never made, only between two processes.
-- **Tests.** `disks::one_disk_may_fail_its_syncs_*`, `a_store_opens_on_a_failing_disk_*` in `image`, and `a_replica_repeats_no_vote_*` and `a_disk_that_has_only_failed_*` in `replica`.
-- **Cost.** A store that couldn't be made for a full disk is tried every 3 s, and not every second.
-- **Left.** A disk whose reads hang, or that doesn't even give the node's own files, is a machine that has not come back.
+- **Tried, and taken out.** A replica that couldn't read its store said hello as one that has nothing and can't save, and the service answered after 1.4 s.
+  An independent check, by a model, lost a synced file by that. With the gateways cut off, a command's result is committed by all three disks alone. Two were then rolled back, and the intact third passed for empty.
+  To the two that can be read, that is the same as a harmless power cut. So no rule of theirs can tell, unless every such commit waits for a gateway, and commands then stop working without one.
+- **Tests.** `disks::a_disk_that_gives_no_reads_*`, `disks::one_disk_may_fail_its_syncs_*`, `a_store_opens_on_a_failing_disk_*` in `image`, and `a_replica_repeats_no_vote_*` and `a_disk_that_has_only_failed_*` in `replica`.
+- **Cost.** None was measured.
+- **Left.** A disk that gives no reads is a machine that has not come back. The service holds until it is mended or emptied, or for `recover --trust-disks`.

@@ -37,16 +37,12 @@ const LONGEST_SYNC: Duration = Duration::from_secs(10);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// Time enough to ask each of the other nodes for a base file.
 const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
-/// A replica whose store can't be opened says so to its peers for this long, before the next process tries again.
-const WITHOUT_STORE: Duration = Duration::from_secs(2);
 /// More room than this makes no difference to the replica.
 const AMPLE_ROOM: u64 = 1 << 30;
 
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
-    /// If not, the store only stands in for one.
-    is_open: bool,
     /// Until that has a seat.
     second_chance: Option<SecondChance>,
     turns: CheckpointTurns,
@@ -82,19 +78,12 @@ impl Disk {
         self.store.had_broken_write()
     }
 
-    pub fn is_open(&self) -> bool {
-        self.is_open
-    }
-
     /// Loads what was saved. If that is damaged, it is set aside and this fails: the next process starts
     /// empty, and is repaired from the other replicas. With a loader, the image is empty so far.
-    ///
-    /// After a power cut the others must hear each replica. So if the disk fails and the last process `has_failed` too,
-    /// this one goes on for a while as one that has nothing and can't save. That would cost one with a marker its vote.
     pub fn open(
         folder: &Path,
         marker: MarkerFile,
-        (options, turns, has_failed): (store::Options, CheckpointTurns, bool),
+        (options, turns): (store::Options, CheckpointTurns),
         blobs: &BlobStore,
         waker: Arc<Waker>,
     ) -> Result<(Self, (Option<Loader>, Image), Saved)> {
@@ -102,25 +91,18 @@ impl Disk {
         let wake = move || drop(for_store.wake());
         second_chance::put_back(folder)?;
         Earlier::left_over(folder).into_iter().for_each(Earlier::delete_later);
-        let opened = Store::open(folder, options.clone(), epoch_in, wake.clone());
-        let is_open = opened.is_ok();
-        let (mut store, Recovered { meta, mut image, mut mark, entries }) = match opened {
-            Err(cause @ (StoreError::Disk(_) | StoreError::Full)) if has_failed && marker.get().is_none() => {
-                Store::out_of_reach(folder, options.clone(), cause, WITHOUT_STORE)?
-            }
-            Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
-            opened => opened?,
-        };
+        let (mut store, Recovered { meta, mut image, mut mark, entries }) =
+            match Store::open(folder, options.clone(), epoch_in, wake.clone()) {
+                Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
+                opened => opened?,
+            };
         if store.had_broken_write() {
             tracing::warn!(
                 "the log ends in a write that a power cut has torn, or that is damaged: starting without it"
             );
         }
-        if is_open {
-            import(folder, &mut store, &mut image, &mut mark)?;
-        }
-        let second_chance =
-            is_open.then(|| SecondChance::watch(folder, options, wake)).transpose()?.flatten();
+        import(folder, &mut store, &mut image, &mut mark)?;
+        let second_chance = SecondChance::watch(folder, options, wake)?;
         let logged = blobs_added(&entries).map_err(|damage| set_aside(folder, damage))?;
         let needed = BTreeSet::from_iter(image.blobs().chain(logged.iter().map(|(_, blob)| *blob)));
         let lost = lost_blobs(blobs, &needed, || {})?;
@@ -158,7 +140,6 @@ impl Disk {
                 sync_wait: None,
                 was_hanging: false,
                 was_failing: false,
-                is_open,
                 image_size: 0,
                 room: u64::MAX,
                 is_hampered: false,

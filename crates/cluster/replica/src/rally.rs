@@ -123,7 +123,10 @@ impl Replica {
     fn left_behind(&self, now: Moment) -> Vec<NodeId> {
         let membership = self.local.membership();
         let is_away = |node: &NodeId| membership.dropped.absent.contains(node);
-        let may_be_old = |seat: &Member| !is_away(&seat.node) && !self.has_kept_its_vote(now, seat);
+        // If most were away, then commits waited for some of those, and nothing tells for which.
+        let were_most_away = !membership.is_quorum(|seat| !is_away(&seat.node));
+        let may_be_old =
+            |seat: &Member| (were_most_away || !is_away(&seat.node)) && !self.has_kept_its_vote(now, seat);
         membership.nodes().into_iter().filter(|it| is_away(it) && membership.is_quorum(may_be_old)).collect()
     }
 

@@ -311,8 +311,27 @@ fn one_disk_may_be_full_after_a_power_cut_of_all() {
 }
 
 #[test]
-fn one_disk_may_fail_its_syncs_or_its_reads_too_after_a_power_cut_of_all() {
-    cut_power_beside([(1, "failing"), (2, "down")]);
+fn one_disk_may_fail_its_syncs_after_a_power_cut_of_all() {
+    cut_power_beside([(1, "failing"), (3, "failing")]);
+}
+
+/// It may be the only one that has what an operator saw, if the others are old.
+#[test]
+fn a_disk_that_gives_no_reads_after_a_power_cut_does_not_pass_for_an_empty_one() {
+    let cluster = three_nodes();
+    let mut log = Log::start(&cluster, "--durability disk");
+    log.each("append_plain", 0..1);
+    cluster.await_state("log", State::Protected);
+    let down = Machine::Node(3);
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    fs::write(cluster.lab.disk_fault_file(down), "down").unwrap();
+    cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+    let tries =
+        || fs::read_to_string(cluster.lab.log(down)).unwrap().matches("restarting the replica").count();
+    crate::harness::await_value(tries, |tries| *tries >= 8);
+    assert_eq!(cluster.status("log").state, State::Holding);
+    cluster.ok("recover log --trust-disks");
+    log.each("check_plain", 0..1);
 }
 
 fn cut_power_beside(faults: [(u16, &str); 2]) {

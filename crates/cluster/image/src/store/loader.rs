@@ -1,19 +1,15 @@
 //! Loading a checkpoint's image, which for a large one may be left until the log is in use.
 
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use super::chain::{self, Chain};
 use super::disk::Disk;
 use super::replay::Committed;
-use super::unread::gives_reads;
-use super::{Options, StoreError, Wake, pages};
+use super::{StoreError, Wake, pages};
 use crate::{Error, Image};
 
 /// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
 const CHECKED_AT_ONCE: usize = 4096;
-const BETWEEN_READS: Duration = Duration::from_millis(100);
 
 /// What is left of opening a store. Until it has [had](super::Store::take_loaded) the image, a store takes only entries
 /// and metadata.
@@ -36,16 +32,6 @@ impl Loader {
             open_pages(&disk, &image, &wake)?;
             committed.apply(&disk, &mut image)?;
             Ok(Loaded { image, chain })
-        }))
-    }
-
-    pub(super) fn in_vain(folder: PathBuf, options: Options, cause: StoreError, lasts: Duration) -> Self {
-        Self(Box::new(move |_| {
-            let (end, gave_reads) = (Instant::now() + lasts, gives_reads(&folder, &options));
-            while Instant::now() < end && (gave_reads || !gives_reads(&folder, &options)) {
-                std::thread::sleep(BETWEEN_READS);
-            }
-            Err(cause)
         }))
     }
 

@@ -80,7 +80,6 @@ pub fn segment_name(file: u64) -> String {
 }
 
 /// Where recovery found a log to end.
-#[derive(Default)]
 pub struct End {
     pub next_batch: u64,
     pub is_exposed: bool,

@@ -50,7 +50,7 @@ use state::ContentHash;
 
 use self::arriving::Inlet;
 pub use self::arriving::Urgency;
-use self::batch::{Record, Salt};
+use self::batch::Record;
 use self::chain::Chain;
 pub use self::chain::may_have_checkpoint;
 pub use self::deleting::{delete_at_once, delete_gently};
@@ -381,25 +381,6 @@ impl Store {
             Err(StoreError::Unapplied(_)) => open(Options { settling: None, ..options.clone() }),
             opened => opened,
         })
-    }
-
-    /// Stands in for a store that can't be opened, so that its replica can say that it has nothing to offer. No sync is ever
-    /// done. Its [loader](Self::take_loader) fails with `cause` after `lasts`, or once the disk has begun to give reads.
-    pub fn out_of_reach(
-        folder: &Path,
-        options: Options,
-        cause: StoreError,
-        lasts: Duration,
-    ) -> Result<(Self, Recovered), StoreError> {
-        let disk = Disk::to_read(folder.parent().unwrap_or(folder), Default::default())
-            .map_err(|_| cause.clone())?;
-        let log = Log::resume(disk.clone(), Salt(0), Default::default(), Vec::new(), Vec::new());
-        let recovered =
-            Recovered { meta: None, image: Image::new()?, mark: Mark::default(), entries: Vec::new() };
-        let loader = Loader::in_vain(folder.to_owned(), options, cause, lasts);
-        let (store, _) =
-            Self::new(disk, (log, None), Some(loader), &recovered, Arc::default(), Arc::new(|| {}));
-        Ok((store, recovered))
     }
 
     fn try_to_open(

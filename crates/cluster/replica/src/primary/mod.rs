@@ -349,17 +349,15 @@ impl Primary {
 
     fn call_the_roll(&mut self, now: Moment, local: &mut Local) {
         self.keeping_up.lasts_until().into_iter().for_each(|end| local.wake_at(end));
-        // If most disks are slow, commits wait for them. Gateways must be enrolled all the same.
-        let do_most_save = local.membership().is_quorum(|voter| self.saves(local, voter));
-        let is_present = if do_most_save { Self::saves } else { Self::is_current };
-        let absent = local.membership().members().filter(|voter| !is_present(self, local, voter));
+        let absent = local.membership().members().filter(|voter| !self.saves(local, voter));
         let is_behind = |voter: &&Member| {
             self.stored_by(local, voter.id) < self.last_epoch
                 || !self.of(local, voter.id, true, |it| it.reachable)
         };
         let behind = absent.clone().filter(is_behind).map(|voter| voter.node).collect();
         let absent = absent.map(|voter| voter.node).collect();
-        let called = self.roll_call.advance(now, local, [absent, behind]);
+        let can_commit = local.membership().is_quorum(|voter| self.is_current(local, voter));
+        let called = self.roll_call.advance(now, local, [absent, behind], can_commit);
         for (called, through_backups) in called.iter().zip([false, true]).filter(|it| !it.0.is_empty()) {
             output::ask_to_record(local, called, reachable(&self.feeds).filter(|_| through_backups));
         }

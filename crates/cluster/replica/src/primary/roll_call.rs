@@ -36,6 +36,8 @@ pub(super) struct RollCall {
     /// Those of them that are silent, or lack an epoch. The others lack only memberships, such as the one that has just
     /// struck them off the record, so a slow disk would go on and off it without end.
     behind: Vec<NodeId>,
+    /// Whether a majority is current, be their disks ever so slow. Gateways must be enrolled even then.
+    can_commit: bool,
     /// How many calls there have been since the absent ones changed.
     calls: u32,
     missed: BTreeMap<GatewayId, u32>,
@@ -103,7 +105,9 @@ impl RollCall {
         now: Moment,
         local: &mut Local,
         [absent, behind]: [Vec<NodeId>; 2],
+        can_commit: bool,
     ) -> [Vec<GatewayId>; 2] {
+        self.can_commit = can_commit;
         if behind != self.behind {
             (self.behind, self.is_settled) = (behind, false);
         }
@@ -111,7 +115,7 @@ impl RollCall {
             (self.absent, self.calls, self.is_settled) = (absent, 0, false);
             self.next_call = self.next_call.min(Some(now + BETWEEN_CALLS));
         }
-        if self.absent.is_empty() || !self.has_quorum(local) || roll(local).next().is_none() {
+        if self.absent.is_empty() || !self.can_commit || roll(local).next().is_none() {
             (self.next_call, self.calls) = (None, 0);
             self.missed.clear();
             return Default::default();
@@ -134,10 +138,6 @@ impl RollCall {
         quiet.into_iter().partition(|it| self.missed[it] == 1).into()
     }
 
-    fn has_quorum(&self, local: &Local) -> bool {
-        local.membership().is_quorum(|voter| !self.absent.contains(&voter.node))
-    }
-
     /// With durability `memory` no rally goes by the disks, and a membership would wait for them.
     fn away(&self, local: &Local) -> Vec<NodeId> {
         let is_due = self.calls >= CALLS_UNTIL_AWAY && local.config.durability == Durability::Disk;
@@ -152,14 +152,15 @@ impl RollCall {
     /// The membership with the witnesses that it should have, if those are others.
     pub fn next_membership(&mut self, local: &Local) -> Option<Membership> {
         let old = local.membership();
-        if self.is_settled
-            || !self.has_quorum(local)
-            || (local.gateways.is_empty() && old.gateways.is_empty())
-        {
+        if self.is_settled || !self.can_commit || (local.gateways.is_empty() && old.gateways.is_empty()) {
             return None;
         }
+        // A service in memory would wait for a membership that most of its disks can't take.
+        let spares_disks = local.config.durability == Durability::Memory
+            && !old.is_quorum(|voter| !self.absent.contains(&voter.node));
         // If none answers, the fault may be this machine's, and none could witness the drop.
-        let can_drop = self.heard.iter().any(|it| old.gateways.contains(it) && !is_forgotten(local, it));
+        let can_drop = !spares_disks
+            && self.heard.iter().any(|it| old.gateways.contains(it) && !is_forgotten(local, it));
         let is_silent = |it: &GatewayId| can_drop && self.missed.get(it).is_some_and(|it| *it > MOST_MISSED);
         let spares = local.spare_witnesses.iter().filter(|_| self.absent.is_empty());
         let kept = old.gateways.iter().filter(|it| !is_silent(it)).chain(&self.heard).chain(spares);
@@ -172,6 +173,7 @@ impl RollCall {
             .filter(is_dropped);
         let dropped = Vec::from_iter(BTreeSet::from_iter(dropped.copied()));
         let dropped = match dropped.is_empty() || self.absent.is_empty() {
+            _ if spares_disks => Dropped { gateways: dropped, absent: old.dropped.absent.clone() },
             true => Dropped { gateways: Vec::new(), absent: self.away(local) },
             false => Dropped { gateways: dropped, absent: self.absent.clone() },
         };

@@ -59,3 +59,30 @@ fn a_reboot_beside_a_full_disk_needs_no_gateway_that_has_long_been_dead() {
         assert!(group.is_serving() || is_in_memory && full == 0, "n{full}: {:?}", group.holding(0));
     }
 }
+
+#[test]
+fn a_full_disk_stays_on_record_while_another_stalls_and_the_witnesses_are_still_awaited() {
+    for full in [0, 2] {
+        let mut group = Group { full: Some(full), ..with_two_gateways(false) };
+        group.work(60);
+        group.sync_times[2 - full] = 20 * SECOND;
+        for _ in 0..100 {
+            group.work(1);
+            assert!(on_record_as_away(&group).contains(&node(full)), "n{full}");
+        }
+
+        (group.full, group.sync_times, group.dead_gateways) = (None, Default::default(), group.fleet.clone());
+        group.syncs.clear();
+        group.reboot(&[0, 1, 2]);
+        assert!(matches!(group.holding(1), Some(Holding::AwaitingWitnesses(_))), "{:?}", group.holding(1));
+    }
+}
+
+#[test]
+fn a_service_in_memory_waits_for_no_membership_when_its_disks_fill_beside_a_dead_gateway() {
+    let mut group = with_two_gateways(true);
+    (group.sync_times, group.dead_gateways) = ([1000 * SECOND; 4], group.fleet[1..].to_vec());
+    group.replicas.iter_mut().flatten().for_each(|it| it.handle(group.now, Input::DiskFails));
+    group.work(200);
+    assert_eq!(group.replicas[0].as_ref().unwrap().uncommitted_bytes(), 0);
+}
