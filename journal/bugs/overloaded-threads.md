@@ -95,3 +95,8 @@ Twelve earlier runs of the threaded and forking forms had no late write among 26
 
 Prefork with 0.3 cores undid 2 writes, and with several carriers 5 more were undone. Those were not traced. By reading, a thread that runs on another CPU can take the lock before the heir, who then goes to the back, as on Linux.
 Our highest rate is a fifth to two thirds of Linux's here, so the same load overloads us sooner. A process that reads a request and acts only at the end of its input may be passed, since it looks as if it were leaving.
+
+## Heirs starved every other thread
+
+An independent check, by a model, let 4,000 threads queue on one mutex, with 0.8 ms of work each. A client that needed no lock waited 4.2 s, against 0.02 s in 0.4.
+After a second in which only heirs have run, the next now lines up behind everyone. A newcomer can then take the lock first, as it always can on Linux. Test: `a_locks_sleepers_do_not_all_go_before_*`.

@@ -430,6 +430,26 @@ TEST(threads_that_slept_long_on_a_mutex_have_it_first) { take = take_mutex, give
 TEST(processes_that_slept_long_on_a_mutex_have_it_first) { take = take_mutex, give = give_mutex, sleepers_go_first(1); }
 TEST(processes_that_slept_long_on_a_file_lock_have_it_first) { take = take_lock, give = give_lock, sleepers_go_first(1); }
 
+static void *work_under_mutex(void *unused) {
+    take_mutex(0), ++*takers;
+    for (long end = nanoseconds(CLOCK_MONOTONIC) + 700000; nanoseconds(CLOCK_MONOTONIC) < end;) {}
+    return give_mutex(0), unused;
+}
+
+TEST(a_locks_sleepers_do_not_all_go_before_a_thread_that_needs_no_lock) {
+    enum { SLEEPERS = 2000 };
+    static pthread_t threads[SLEEPERS];
+    pthread_attr_t small;
+    CHECK(!pthread_attr_init(&small) && !pthread_attr_setstacksize(&small, 65536));
+    takers = shared_words(), mutex = &(pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER, take_mutex(0);
+    for (int i = 0; i < SLEEPERS; i++) CHECK_EQ(pthread_create(&threads[i], &small, work_under_mutex, NULL), 0);
+    usleep(100000);
+    give_mutex(0);
+    long passed = *takers;
+    for (int i = 0; i < SLEEPERS; i++) CHECK_EQ(pthread_join(threads[i], NULL), 0);
+    if (has_one_cpu()) CHECK(passed < SLEEPERS);
+}
+
 /* Each waits for its own pipe, and then for the lock or for nothing. */
 static int starts[64][2], started;
 enum { FILLERS = 40, OLD = FILLERS, HOLDER, NEWER };

@@ -47,6 +47,8 @@ const LONG_BURST: Duration = Duration::from_millis(1);
 /// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
 /// to run. One that has contended for this long is the lock's [heir](Scheduler::heir), and takes the CPU from its waker.
 const LONG_CONTENTION: Duration = Duration::from_millis(10);
+/// After heirs have had every turn for so long, the next lines up behind all who wait, who may need no lock.
+const LONGEST_SUCCESSION: Duration = Duration::from_secs(1);
 /// How many spaces may be in line as awaited. More are no lock's heirs, but a crowd that a futex has woken.
 const MOST_AWAITED: usize = 8;
 /// So many spaces in line are a crowd.
@@ -142,6 +144,8 @@ pub(crate) struct Scheduler {
     is_computing_by_sleep: bool,
     heirs_in_a_row: u32,
     heir: Option<(Tid, SpaceId)>,
+    /// Since when only heirs have begun turns.
+    succession_since: Option<Moment>,
     /// The space that was last given a carrier.
     last_served: SpaceId,
     relay: Relay,
@@ -175,6 +179,7 @@ impl Scheduler {
             is_computing_by_sleep: false,
             heirs_in_a_row: 0,
             heir: None,
+            succession_since: None,
             last_served: SpaceId::default(),
             relay: Relay::default(),
             cpus: (0..cpus).map(|_| None).collect(),
@@ -302,7 +307,8 @@ impl Scheduler {
         });
         (thread.space, thread.woken_at) = (space, woken_at);
         // A lock's other sleepers are woken only after this one has had the lock.
-        let is_called = std::mem::take(&mut thread.sleeps_on_lock) && !has_timed_out;
+        let must_queue = self.succession_since.is_some_and(|since| now >= since + LONGEST_SUCCESSION);
+        let is_called = std::mem::take(&mut thread.sleeps_on_lock) && !has_timed_out && !must_queue;
         thread.contends_since.take_if(|_| has_timed_out);
         let is_overdue =
             is_called && thread.contends_since.take_if(|it| now >= *it + LONG_CONTENTION).is_some();
@@ -421,6 +427,7 @@ impl Scheduler {
             None => self.take_woken(space, now),
         }?;
         self.heir.take_if(|(heir, _)| *heir == tid);
+        self.succession_since = heir.map(|_| self.succession_since.unwrap_or(now));
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
         thread.woken_at = thread.woken_at.min(thread.queued_at);
         let safe = due.unwrap_or(LONG_BURST.saturating_sub(thread.burst)).max(LONG_WAIT);

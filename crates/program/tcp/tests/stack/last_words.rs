@@ -515,3 +515,15 @@ fn the_rest_of_an_aborted_call_waits_for_no_ack_and_cannot_pass_for_its_start() 
         );
     }
 }
+
+#[test]
+fn the_rest_of_an_aborted_call_goes_though_its_first_segment_is_overdue() {
+    let (mut script, id) = called();
+    script.write(id, 2500);
+    assert_eq!(script.cut(), [". 1:1001 ack 1"]);
+    script.wait_ms(1500);
+    script.cut();
+    abort(&mut script, id);
+    let sent = script.cut();
+    assert!(sent.iter().any(|it| it == ". 2001:2501 ack 1"), "{sent:?}");
+}
