@@ -16,3 +16,11 @@ Area: The kernel and memory
 - **Runs.** The pool is freed in 1.2 s on a loaded machine, with no failover. With 400,000 areas, the steps of `munmap` alone still left a cut waiting 2.7 s for a fork or an exit. With those in steps too, none waited a second.
 - **Cost.** A fork with over 2,048 areas takes longer, since epochs are cut in between. A kernel that the program has taken over can now keep its own replica busy for longer. The replica answers its peers meanwhile.
 - **In vain.** Charging after an overrun first used a scan too. A scan protects what it finds, which is only safe while no thread runs.
+
+## What the steps broke
+
+Found by an independent check of this fix, by a model.
+
+- **A child missed a handled `SIGTERM` to its group,** in 12 to 16 of 20 forks of 10,000 areas, against 1 in 0.4. A paused call defers handlers. A fork now starts over after the handler, as on Linux. Signals of timers, children and runtimes still wait, or a long fork might never end. Test: `a_long_fork_lets_no_child_miss_*`.
+- **One call took over 4 s beside 16 busy processes,** since each step waits for a round of them. An untouched reservation of 32 GB took 128 steps. It now takes only as many as the memory in use could fill, which has no test.
+- **Open.** A call over 30,000 areas still takes 3.5 to 4.2 s there, against 0.1 s. To try: let a paused thread keep its turn until its slice is used.

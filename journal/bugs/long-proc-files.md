@@ -11,3 +11,5 @@ Area: The kernel and memory
 - **Cost.** A new kind of record, in state version 5. Until the image is upgraded, a failover in the middle of a long file goes on by its offset, and may cut a row if the table has changed.
   Each piece of a table of sockets or locks still looks at all open files.
 - **Not chosen.** Saving only the position. A row would then be cut or lost whenever a failover met a table that had changed.
+
+**Open.** An independent check, by a model, had 32 threads read `/proc/self/maps` while the map changed, and 1,245 of 1,732 readings had a torn row. With 8 none had. A text that has been evicted is made again, and resumed by its byte offset. Release 0.4 does that too.

@@ -480,3 +480,25 @@ TEST(a_brief_sleep_on_a_lock_does_not_undo_a_long_wait_for_a_cpu) {
     }
     if (has_one_cpu() && bad_tries > TRIES / 2) FAIL("it was passed in %d of %d tries", bad_tries, TRIES);
 }
+
+static volatile sig_atomic_t is_told;
+static void note_order(int unused) { (void)unused, is_told = 1; }
+
+/* Either the child has the signal, or what its parent's handler wrote. */
+TEST(a_long_fork_lets_no_child_miss_a_signal_to_its_group) {
+    enum { AREAS = 20000, PAGE = 4096 };
+    char *pool = mmap(0, AREAS * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(!pipe(there) && !pipe(back) && signal(SIGTERM, note_order) != SIG_ERR);
+    pid_t server = IN_CHILD(
+        CHECK_EQ(setpgid(0, 0), 0);
+        for (long at = 0; at < AREAS; at += 2) CHECK_EQ(mprotect(pool + at * PAGE, PAGE, PROT_NONE), 0);
+        put(there[1], "f");
+        pid_t worker = IN_CHILD(expect(back[0], "k"); CHECK(is_told));
+        int status;
+        CHECK(waitpid(worker, &status, 0) == worker && status == 0));
+    expect(there[0], "f");
+    CHECK_EQ(kill(-server, SIGTERM), 0);
+    put(back[1], "k");
+    int status;
+    CHECK(waitpid(server, &status, 0) == server && status == 0);
+}

@@ -113,6 +113,7 @@ fn a_granule_can_be_written_however_many_others_have_been() {
             commit(&mut image);
         }
     }
+    assert!(mappings[0].is_some());
     image.write(HEAP, granules * GRANULE, &expected).unwrap();
     commit(&mut image);
     wait_until_resident_is_at_most(&image, 2 * MB);

@@ -94,12 +94,23 @@ fn clone3(cx: &mut Call, from: GuestAddr, size: usize) -> Outcome {
     start(cx, arguments)
 }
 
+/// Timers, children and runtimes send these to one process, and so often that a long fork could start over for ever.
+fn comes_in_streams(signal: Signal) -> bool {
+    use Signal as S;
+    signal.is_real_time()
+        || [S::SIGALRM, S::SIGVTALRM, S::SIGPROF, S::SIGCHLD, S::SIGURG, S::SIGIO].contains(&signal)
+}
+
 fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
     if cx.progress.note != 0 {
         return await_departure(cx, Pid(cx.progress.note as i32));
     }
     // Whoever has killed the caller's group, or the whole program, would miss the child.
     require(!cx.kernel.pending_signals(cx.tid).contains(Signal::SIGKILL), Errno::EINTR)?;
+    // So would any other signal to the group, unless its handler runs first.
+    if cx.is_interrupted_by(|signal| !comes_in_streams(signal)) {
+        return Wait::default().until(Some(cx.now())).on_signal(OnSignal::AlwaysRestart).block();
+    }
     let signal = i32::try_from(arguments.exit_signal).map_err(|_| Errno::EINVAL)?;
     let sets_segment = cx.dialect.is_i386() && arguments.flags & u64::from(CLONE_SETTLS) != 0;
     let segment =

@@ -18,9 +18,10 @@ const MOST_STEPS_BY_BYTES: u64 = 128;
 impl Call<'_> {
     /// What one turn may take on of a range, from `start`.
     fn step_of(&self, range: &Range<GuestAddr>, start: GuestAddr) -> Range<GuestAddr> {
-        let mut room = match self.host.memory_used() > BYTES {
-            true => ((range.end - range.start) / MOST_STEPS_BY_BYTES).next_multiple_of(BYTES).max(BYTES),
-            false => u64::MAX,
+        // Each step costs its thread a wait for a CPU, so there are no more than the memory in use could fill.
+        let mut room = match self.host.memory_used().div_ceil(BYTES).min(MOST_STEPS_BY_BYTES) {
+            0 | 1 => u64::MAX,
+            steps => ((range.end - range.start) / steps).next_multiple_of(BYTES).max(BYTES),
         };
         for (count, part) in self.kernel.memory.parts_in(self.space, &(start..range.end)).enumerate() {
             // `PROT_GROWSDOWN` finds its range anew in each turn, by where such an area starts.

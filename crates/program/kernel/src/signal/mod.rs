@@ -369,9 +369,13 @@ impl Call<'_> {
 
     /// Whether a handler would interrupt this call if it blocked now.
     pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted_by(|_| true)
+    }
+
+    pub fn is_interrupted_by(&self, counts: impl Fn(Signal) -> bool) -> bool {
         let deliverable = self.deliverable();
         let handled = |&(signal, action): &(Signal, SigAction)| {
-            action.handler > IGNORING_HANDLER && deliverable.contains(signal)
+            action.handler > IGNORING_HANDLER && deliverable.contains(signal) && counts(signal)
         };
         !deliverable.is_empty() && self.kernel.signals.actions_of(self.pid).iter().any(handled)
     }
