@@ -70,7 +70,9 @@ impl OverrideOptions {
         let overwrite = self.overwrite.iter().filter(|path| !is_newly_kept(path)).cloned().collect();
         new.overrides =
             if are_needed { Overrides::new(overwrite, &new.named_paths) } else { old.overrides.clone() };
-        new.overrides.overwrite.retain(|path| !is_newly_kept(path));
+        // Leave that was given once must not outlast a refusal, since the program has gone on writing.
+        let has_lapsed = lacks_its_files && !are_needed;
+        new.overrides.overwrite.retain(|path| !(has_lapsed || is_newly_kept(path)));
     }
 }
 

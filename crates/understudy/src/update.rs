@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use control::api::{Change, Course, check_fixed_options};
-use control::client::{Cluster, StopTroubles, Survey};
+use control::client::{Cluster, StopTroubles, Survey, USUAL_GRACE};
 use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
 use futures::{StreamExt, stream};
@@ -31,7 +31,7 @@ use crate::{reloads, system_files};
 What is not named stays as it is. Limits change at once, and so do secrets and copies under --reload-path. Anything else restarts the program, which takes --allow-restart.
 A new image or copy replaces the files that the old one brought. But once the program has written a file, only the
 paths change that --release has named.
-A --grace other than 0 is saved. With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
+A --grace other than 0 is saved, but a shorter one only if nothing else changes. With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
 
 Examples:
   understudy update kv --memory 8G
@@ -288,6 +288,11 @@ impl Reviser<'_> {
         {
             reloads::force_restart(old, &mut spec);
             self.allows_restart = true;
+        }
+        // Beside another change a shorter grace only hurries that one. Saved, it would have later stops kill.
+        let is_shorter = spec.grace.unwrap_or(USUAL_GRACE) < old.grace.unwrap_or(USUAL_GRACE);
+        if !undo && is_shorter && (ServiceSpec { grace: old.grace, ..spec.clone() }) != *old {
+            spec.grace = old.grace;
         }
         let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
         if !overrides.overwrite.is_empty() && !has_new_files && is_settled {

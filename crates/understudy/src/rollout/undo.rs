@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use control::api::{Change, Course};
 use control::client::StopTroubles;
-use control::fleet::{Fleet, SpecDigest};
+use control::fleet::{Fleet, Service, SpecDigest};
 use futures::{StreamExt, stream};
 use image::listing;
 use model::{FileRule, Overrides, ProgramState, ServiceSpec};
@@ -76,6 +76,12 @@ impl Rollout<'_> {
             && self.cluster.primarys_details(fleet, step.service).await.is_none_or(|it| !it.is_silent)
     }
 
+    /// Whether the program has come back by itself, and may have answered a client since.
+    async fn serves_again(&self, fleet: &Fleet, service: &Service) -> bool {
+        matches!(fleet.health(service).program(), ProgramState::Running { restarts: 1.. })
+            && self.cluster.primarys_details(fleet, service).await.is_none_or(|it| !it.is_silent)
+    }
+
     /// Undoes the updates that have not failed, if that is asked for. Gives how many remain, and a last sentence.
     pub(super) async fn undo_sound(
         &self,
@@ -117,7 +123,10 @@ impl Rollout<'_> {
         if step.old.program.files() != step.new.program.files() {
             spec.take_paths_of(step.new);
             // A program that has ended over its new files would stay so, or may be too young to handle the signal.
-            if step.reloads() && matches!(failure, Some(Failure::Ended(_) | Failure::Finished(_))) {
+            if step.reloads()
+                && matches!(failure, Some(Failure::Ended(_) | Failure::Finished(_)))
+                && !self.serves_again(fleet, service).await
+            {
                 reloads::force_restart(step.new, &mut spec);
             }
             spec.overrides = Overrides::new(Vec::new(), &spec.named_paths);

@@ -52,7 +52,7 @@ pub use revisions::FailedStart;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use sites::Origin;
-pub use stops::StopTroubles;
+pub use stops::{StopTroubles, USUAL_GRACE};
 pub use survey::Survey;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

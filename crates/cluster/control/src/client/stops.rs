@@ -9,7 +9,7 @@ use super::Cluster;
 use crate::fleet::{Fleet, Service};
 use crate::health::Health;
 
-const USUAL_GRACE: Duration = Duration::from_secs(10);
+pub const USUAL_GRACE: Duration = Duration::from_secs(10);
 
 /// What went wrong as programs were stopped, for a change that is made all the same. They may not have saved, so the
 /// command finishes what it has begun, begins nothing more, and fails.

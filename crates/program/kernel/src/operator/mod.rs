@@ -96,13 +96,7 @@ impl Kernel {
             Operation::Signal(_) if self.is_staged() => {
                 refusal("it is staged, and so has no program to signal")
             }
-            // Its script is for a program that has run.
-            Operation::Terminate(number) | Operation::TerminateAfter { signal: number, .. }
-                if self.is_staged() && self.has_any_to_stop() =>
-            {
-                self.set_staged(false);
-                with_signal(number, |signal| self.begin_stop(host, signal))
-            }
+            // A daemon that was tried there must neither save over the data that came since, nor answer a client.
             Operation::Terminate(_) | Operation::TerminateAfter { .. } | Operation::KillAll
                 if self.is_staged() =>
             {

@@ -89,6 +89,11 @@ impl Kernel {
             let leader = self.tasks.threads_of(pid).next();
             leader.is_some_and(|tid| self.files_of(tid).any(|file| self.listens(file)))
         };
+        // A detached shell would only use up the grace.
+        let is_deaf = |signal| self.signals.is_ignored(pid, signal) && !self.is_blocked(pid, signal);
+        if self.is_outsider(pid) && is_deaf(Signal::SIGTERM) && !serves(pid) {
+            return false;
+        }
         let line = std::iter::successors(Some(pid), |&it| Some(self.tasks.processes.get(&it)?.parent));
         let mut line = line
             .take_while(|&it| it != Pid::INIT)

@@ -60,13 +60,17 @@ fn a_daemon_that_exec_has_started_gets_the_signal_and_the_grace_and_a_running_co
     for (name, program) in programs {
         cluster.ok(&format!("run {name} --copy daemon:/daemon {program}"));
         cluster.ok(&format!("exec {name} -- sh -c 'setsid sh /daemon > /dev/null 2>&1 &'"));
+        let shell = "trap \"\" TERM; setsid sleep 600 > /dev/null 2>&1 &";
+        cluster.ok(&format!("exec {name} -- sh -c '{shell}'"));
         let deaf = format!("exec {name} -- sh -c 'trap \"\" TERM; touch /tmp/open; sleep 600'");
         let mut deaf = cluster.command(&deaf).spawn().unwrap();
         cluster
             .ok(&format!("exec {name} -- sh -c 'until [ -e /tmp/up -a -e /tmp/open ]; do sleep 0.1; done'"));
         cluster.ok(&format!("restart {name} --grace 1m"));
         assert!(!cluster.status(name).last_stop_killed, "{name}");
-        assert_eq!(cluster.ok(&format!("exec {name} -- cat /tmp/saves")), "saved\n", "{name}");
+        // What was only tried must not save over the data that has been moved in.
+        let saves = cluster.ok(&format!("exec {name} -- sh -c 'touch /tmp/saves; cat /tmp/saves'"));
+        assert_eq!(saves, if name == "staged" { "" } else { "saved\n" }, "{name}");
         deaf.wait().unwrap();
     }
 }
@@ -175,6 +179,8 @@ fn a_grace_is_saved_and_a_stop_that_went_wrong_ends_its_rollout() {
     write("");
     cluster.ok("apply -f fleet");
     cluster.ok("update app --grace 1h");
+    cluster.ok("update app --grace 1s --label hurried=yes");
+    assert!(cluster.ok("spec app").contains("--grace 1h"));
     write("-e A=b");
     cluster.refused(
         "apply -f fleet --allow-restart --healthy-for 0",

@@ -1,6 +1,8 @@
 //! Where each `--keep` leads. An operator names data as the program does, maybe through links, and changes have no link
 //! in their paths.
 
+use std::collections::BTreeSet;
+
 use model::{FileRule, FileRules, path_text};
 
 use super::files::Files;
@@ -43,17 +45,18 @@ pub(super) struct KeptLinks(pub Vec<(Vec<u8>, Vec<u8>)>);
 
 impl KeptLinks {
     pub fn find(files: &mut Files, rules: &FileRules) -> Self {
-        let mut found: Vec<(Vec<u8>, Vec<u8>)> = Vec::new();
+        let (mut found, mut ends) = (Vec::new(), BTreeSet::new());
         let mut remaining = Vec::from_iter(rules.named.keep.iter().map(|it| path_text::to_bytes(it)));
         while let Some(top) = remaining.pop() {
             for link in links_beneath(files, &top) {
                 let end = end_of(files, &View::default(), &link);
-                let is_known = found.iter().any(|(_, earlier)| *earlier == end);
+                let is_known = ends.contains(&end);
                 let is_settled =
                     rules.keeps(&path_text::from_bytes(&end)) || is_released_within(rules, &end, &end);
                 if !(is_known || is_settled || is_released_within(rules, &link, &top) || is_code(files, &end))
                 {
                     remaining.extend((!lies_in(&link, &end)).then(|| end.clone()));
+                    ends.insert(end.clone());
                     found.push((link, end));
                 }
             }
