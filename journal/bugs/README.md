@@ -25,6 +25,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A thousand connections stall a forking server](forking-flood.md)
 - [A recovery or import never ended if its copies took a minute, or one disk failed](founding-starts-over.md)
 - [One lost rack held a service that was growing or shrinking](four-voters.md)
+- [Every replica of a Node.js server grew without end](freed-granules.md)
 - [A server whose clients gave up was slowed as a heavy writer, and stayed down](heavy-once-clients-give-up.md)
 - [A primary whose disk hung stayed `protected`](hung-disk.md)
 - [New clients once waited 60 s for a service that was protected](late-second-load.md)
@@ -37,8 +38,10 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A random UDP port failed a sound update of a TCP server](random-udp-port.md)
 - [A few simulated storms end in a wait, or in a recovery that is given up](rare-holds.md)
 - [After `rm`, a client that had yet to read its answer waited for good](reader-outlasts-removal.md)
+- [After a recovery, an `apply` that promised no restart ended the program](recovery-owes-an-update.md)
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](replay-after-gigabytes.md)
 - [A restart waited seconds for a core](restart-waits-for-a-core.md)
+- [`restart` killed a daemon that `exec` had started again, with no signal](restarted-daemon-is-killed.md)
 - [`restore --accept-loss` reset no client that only waited](restore-leaves-clients-waiting.md)
 - [A restore that could not end held a serving service](restore-without-a-fence.md)
 - [A slow disk beside a lost copy stalled Redis for 14 s](slow-disk-window.md)
@@ -48,6 +51,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A timer that was set just after the last epoch started over at a move](timer-starts-over.md)
 - [Writes all over a sparse mapped file take seconds, every time](too-many-windows.md)
 - [A primary without a majority used up its packets' tries](tries-spent-without-a-lease.md)
+- [What was undone or refused came back by `apply`, `--undo` or a new service](undone-change-returns.md)
 - [Stalls of over 3 s with no known cause](unexplained-stalls.md)
 - [Two stolen keys can have a service taken for removed](unsigned-tombstones.md)
 - [A failover stalled many workers that share a large heap](workers-map-a-shared-heap.md)
@@ -163,7 +167,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After `reclaim`, a repeated rollout went past its failed canary](reclaim-forgets-a-canary.md)
 - [`reclaim` left a service's limits out of its record](reclaim-forgets-limits.md)
 - [`reclaim` forgot a removal that was under way](reclaim-forgets-removal.md)
-- [After a recovery, an `apply` that promised no restart ended the program](recovery-owes-an-update.md)
 - [A command that waited through a recovery said that its service had been removed](recovery-taken-for-a-removal.md)
 - [`etcd --rejoin` did nothing once the unit had tried to start](rejoin-after-a-refused-start.md)
 - [`--at 70s` gave a state of 25 s ago](relative-time-on-two-clocks.md)
@@ -179,7 +182,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A full node's reports outgrew their room](reports-outgrew-their-room.md)
 - [A sound PostgreSQL was killed as unhealthy while one query waited for a lock](request-behind-a-long-one.md)
 - [An update that raised `--memory` restarted the program under the old limit](restart-under-the-old-limit.md)
-- [`restart` killed a daemon that `exec` had started again, with no signal](restarted-daemon-is-killed.md)
 - [`restore` was refused for an address that two backups had, or that `reclaim` had left without a network](restore-and-addresses.md)
 - [`restore --accept-loss` over a service with another address left all its clients hanging](restore-at-another-address.md)
 - [A plain `restore` started a service that the standby had taken](restore-forgets-a-takeover.md)
@@ -221,7 +223,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [An undo let a repeated `apply` past its failed canary](undo-forgets-a-verdict.md)
 - [`update --undo` after a new `--reserve` undid the update before that](undo-of-a-reserve.md)
 - [A rollout's own undo deleted a database](undo-overwrites-data.md)
-- [What was undone or refused came back by `apply`, `--undo` or a new service](undone-change-returns.md)
 - [A test of drains waited for a balance that is not promised](uneven-after-a-stumble.md)
 - [A wrong port passed a rollout, if the right one was high or for UDP](unwatched-ports.md)
 - [A wrong secret ended a whole unhealthy fleet, and the command succeeded](unwatched-reload.md)
@@ -523,7 +524,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A seccomp filter saw readings of clocks, and UDP's control messages differed in corners](filtered-clocks-and-udp-corners.md)
 - [A child that was forked as its parent was killed lived on](fork-escapes-a-kill.md)
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](frames-after-a-move.md)
-- [Every replica of a Node.js server grew without end](freed-granules.md)
 - [A futex's waiter slept on after its owner had ended, or its file was first written](futex-waiter-is-forgotten.md)
 - [Other threads saw a private mapping of a file half made](half-made-mappings.md)
 - [A handover was ordered again every second](handover-loop.md)

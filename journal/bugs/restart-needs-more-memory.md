@@ -14,4 +14,6 @@ Area: Disks and files
 - **Test.** `long_log` in `hosting`, which measures the process's peak.
 - **Cost.** A long log is read twice. A replica with a small image applies it before its first hello, and not after. A peer that lacks more than that end gets the lines that have changed, and not entries.
 - **Left.** If an entry can't be applied yet, for a lost base file or a disk that takes no files, the whole log is held as before. So is that of a kept copy, or of files that were set aside, while it is read.
+  With a small image, that second try comes after one sync of the disk, however slow that is.
+- **Our mistake.** At first a load in the background also gave up after a second, which ended its process before the others had rallied. An independent check, by a model, saw one slow disk hold a service for 14 to 19 s. Such a load now waits. Test: `a_load_in_the_background_waits_*` in `image`.
 - **Akin.** A load that hashed base files for 30 s counted as halted. Each file now counts as progress.

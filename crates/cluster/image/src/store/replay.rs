@@ -13,7 +13,7 @@ use crate::{Error, Image};
 
 /// A replay waits for the disk only when this much of files does, so that a disk that is full can still be loaded.
 const MOST_UNWRITTEN: u64 = 256 << 20;
-/// Committed entries need not be applied now, so they wait no longer than this for a disk that takes none of their files.
+/// Peers wait for a store to open. So committed entries wait no longer than this for a disk that takes none of their files.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// A replica that runs keeps as much of its log for a peer that is away.
 const LONGEST_END: u64 = 16 << 20;
@@ -90,7 +90,7 @@ impl<'a> Replay<'a> {
         };
         let Self { disk, mut recovered, entries, mut rereader, .. } = self;
         if has_image {
-            committed.apply_with(disk, &mut recovered.image, &mut rereader)?;
+            committed.apply_with(disk, &mut recovered.image, &mut rereader, LONGEST_WAIT)?;
         }
         for entry in entries {
             let is_held = matches!(entry.bytes, Payload::Held(_));
@@ -135,8 +135,9 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// The replica takes part meanwhile, so this waits for the disk as long as that takes.
     pub fn apply(mut self, disk: &Disk, image: &mut Image) -> Result<(), StoreError> {
-        self.apply_with(disk, image, &mut Rereader::default())
+        self.apply_with(disk, image, &mut Rereader::default(), Duration::MAX)
     }
 
     fn apply_with(
@@ -144,10 +145,11 @@ impl Committed {
         disk: &Disk,
         image: &mut Image,
         rereader: &mut Rereader,
+        patience: Duration,
     ) -> Result<(), StoreError> {
         let apply_one = |entry| {
             apply(image, self.epoch_in, rereader.entry(disk, entry)?)?;
-            await_files(disk)
+            await_files(disk, patience)
         };
         let applied = std::mem::take(&mut self.entries).into_iter().try_for_each(apply_one);
         applied.map_err(|error| StoreError::Unapplied(format!("can't apply the log: {error}")))
@@ -155,13 +157,14 @@ impl Committed {
 }
 
 /// They take no more memory than on a backup that runs.
-fn await_files(disk: &Disk) -> Result<(), Error> {
+fn await_files(disk: &Disk, patience: Duration) -> Result<(), Error> {
     let (mut saved, mut since) = (disk.pages.saved_bytes(), Instant::now());
     while disk.pages.is_backlogged() {
         std::thread::sleep(GLANCE);
+        disk.pages.check()?;
         if std::mem::replace(&mut saved, disk.pages.saved_bytes()) < saved {
             since = Instant::now();
-        } else if since.elapsed() >= LONGEST_WAIT {
+        } else if since.elapsed() >= patience {
             return Err(std::io::Error::other("the disk doesn't take its files").into());
         }
     }

@@ -270,3 +270,28 @@ fn a_short_log_that_stands_for_more_files_than_memory_holds_is_loaded_and_asks_f
     assert_eq!(contents(image, 5).unwrap(), b"last\x07");
     assert_ne!(need, Need::None);
 }
+
+#[test]
+fn a_load_in_the_background_waits_for_a_disk_that_takes_none_of_its_logs_files() {
+    let (scratch, bytes) = (tempfile::tempdir().unwrap(), random_bytes(1, 80 * MEGABYTE));
+    let (folder, switch) = (scratch.path().join("store"), scratch.path().join("fault"));
+    Replica::with_file(&folder, &[1; 10]).write(0, &bytes);
+
+    fs::write(&switch, "full").unwrap();
+    let settling = image::store::Settling {
+        outline: |_| Default::default(),
+        settle: |_, log, _| Some(Mark { index: log.last()?.index, term: 1, note: Vec::new() }),
+    };
+    let (device, settling) = (Some(faulty_disk::device(switch.clone())), Some(settling));
+    let options = Options { device, settling, puts_off_image_from: Some(1), ..Options::default() };
+    let (mut store, found) = Store::open(&folder, options, |entry| Some(entry.bytes), || {}).unwrap();
+    let loader = store.take_loader().unwrap();
+    let load = std::thread::spawn(move || loader.load(found.image));
+    await_that(|| store.trouble().is_some());
+    // Twice as long as an opening store would wait.
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!load.is_finished());
+    fs::write(&switch, "").unwrap();
+    let image = store.take_loaded(load.join().unwrap().unwrap());
+    assert!(contents(&image, bytes.len()).unwrap() == bytes);
+}
