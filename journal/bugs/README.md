@@ -10,6 +10,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [After a power cut, a busy service needs over 3 s for what has piled up](backlog-after-outage.md)
 - [Clients wait for a primary that has no core, or works without end](busy-replica-is-kept.md)
 - [A drain or a crash had a service's call served twice](call-served-twice-in-a-failover.md)
+- [A call to a server with SYN cookies was reset, or lost its first byte](call-to-cookies.md)
 - [A service's own calls went for ever to a gateway that had lost its link](calls-through-a-withdrawn-gateway.md)
 - [After a series of outages, a client's own TCP holds its requests back](client-limits-itself.md)
 - [A connection that a saving child holds ends late](close-behind-a-child.md)
@@ -31,9 +32,12 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [New clients once waited 60 s for a service that was protected](late-second-load.md)
 - [After failures on every machine, clients wait for the next try](long-back-off.md)
 - [A little loss on a long path stalls a busy service](long-lossy-path.md)
+- [One large `munmap` failed the sandbox](long-munmap.md)
+- [Reading a long file of `/proc` panicked every primary, or had the server killed](long-proc-files.md)
 - [One overheard question let anyone speak for a gateway for good](overheard-check.md)
 - [A passing shortage of memory cost a service its state](passing-shortage.md)
 - [Passwords were printed, and lay in etcd in the clear](passwords-in-the-clear.md)
+- [While Redis was paused for its links, an aborted write undid a confirmed one](paused-program-reads-out-of-order.md)
 - [Without etcd and one node, quiet services' calls failed or stalled](quiet-chain.md)
 - [A random UDP port failed a sound update of a TCP server](random-udp-port.md)
 - [A few simulated storms end in a wait, or in a recovery that is given up](rare-holds.md)
@@ -54,6 +58,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [What was undone or refused came back by `apply`, `--undo` or a new service](undone-change-returns.md)
 - [Stalls of over 3 s with no known cause](unexplained-stalls.md)
 - [Two stolen keys can have a service taken for removed](unsigned-tombstones.md)
+- [A wrong secret ended a whole unhealthy fleet, and the command succeeded](unwatched-reload.md)
 - [A failover stalled many workers that share a large heap](workers-map-a-shared-heap.md)
 - [Forked workers fell behind if their memory was sparse, or differed all over](workers-outgrow-their-copies.md)
 - [A Java server that has just started falls behind](young-java.md)
@@ -225,7 +230,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A rollout's own undo deleted a database](undo-overwrites-data.md)
 - [A test of drains waited for a balance that is not promised](uneven-after-a-stumble.md)
 - [A wrong port passed a rollout, if the right one was high or for UDP](unwatched-ports.md)
-- [A wrong secret ended a whole unhealthy fleet, and the command succeeded](unwatched-reload.md)
 - [An update left out a file in `/etc`](update-beside-settings.md)
 - [An interrupted `update` was carried out by half](update-by-half.md)
 - [`update` failed with "the service has just changed" when etcd had only paused](update-during-a-hiccup.md)
@@ -394,7 +398,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`--connect-to` stayed open to any UDP server that had answered](answer-makes-a-client.md)
 - [With `--connect-to`, answers went to a gateway that forbade them](answers-through-the-wrong-gateway.md)
 - [A gateway's fault had a service's call served twice](call-served-twice.md)
-- [A call to a server with SYN cookies was reset, or lost its first byte](call-to-cookies.md)
 - [A gateway that lost its route failed calls that another could carry](call-without-a-route.md)
 - [A client that paused its reading waited 22 s if a gateway died](closed-window.md)
 - [A gateway that kept crashing stalled clients for up to 112 s](crashing-gateway.md)
@@ -439,7 +442,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [After an outage, the service took a round trip to last as long](outage-as-round-trip.md)
 - [An outage of the gateways used up TCP's timeouts](outage-counts-against-peers.md)
 - [A service could open only 28,232 connections a minute to one server](outbound-ports.md)
-- [While Redis was paused for its links, an aborted write undid a confirmed one](paused-program-reads-out-of-order.md)
 - [A server with `poll` reorders a frozen gateway's backlog](poll-behind-a-frozen-gateway.md)
 - [Behind shared gateways, a second machine could end the first's connection](port-clash.md)
 - [A client was locked out of its port, or refused as if two machines had its address](port-locked-out.md)
@@ -538,8 +540,6 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A System V message for a sleeping receiver could be lost or stolen](last-message-lost.md)
 - [A forking server's open connections waited for a lock that was behind a crowd](lock-behind-a-crowd.md)
 - [A long call stalled the other processes](long-call-stalls-others.md)
-- [One large `munmap` failed the sandbox](long-munmap.md)
-- [Reading a long file of `/proc` panicked every primary, or had the server killed](long-proc-files.md)
 - [A lost kick stopped the whole service](lost-kick.md)
 - [A failover cleared a bit of MXCSR, and a tick the ID flag](lost-register-bits.md)
 - [A truncation undid a store to a private mapping](lost-store-to-a-mapping.md)

@@ -8,3 +8,4 @@ Area: Commands and control
 - **Choices.** A grace of 0 asks for the kill, so it fails nothing and `update` doesn't save it. `apply --grace` is not saved, since it would update every line.
 - **Tests.** `life::last_saves::a_command_that_ends_in_sigkill_*` and `a_grace_is_saved_*`; `life::stopping`.
 - **Cost.** A script that stops a program which ignores its signal must give `--grace 0`, or a `--stop-signal`.
+- **A fault of the first fix.** An independent check, by a model, hurried one update with `--grace 1s`. That was saved, and a later `stop` killed the server. A shorter grace is now saved only if it is the update's sole change.

@@ -10,3 +10,4 @@ Area: Commands and control
 - **Test.** `life::updates::a_recovery_gives_up_the_updates_that_its_copy_has_missed`, which replaces a test that demanded the stuck update, and `old_disks::an_update_that_trusted_disks_have_forgotten_restarts_nothing_unasked`.
 - **Cost.** Up to a second more for such a recovery, and control daemons may ask nodes one more thing. A copy on a node of release 0.4 can't be asked, and is recovered as before.
 - **Not built.** The primary could skip what it has missed by itself, but etcd would then show a spec that isn't running. The old copy's report won't do either: it leaves out the end of the log, and files that were set aside.
+- **Open.** An independent check, by a model, had the copy miss an `update --secret none`. The secret then stays as a plain file, and the same update changes nothing.

@@ -8,3 +8,4 @@ Area: Commands and control
 - **Test.** `life::last_saves::a_daemon_that_exec_has_started_*`, with a program in the foreground, one in the background and a staged one.
 - **Cost.** A leftover that ignores the signal now uses up the grace, and the stop reports the kill.
 - **Not built.** Adopting such a process as the program's would again keep a dead service `protected`. So it is still killed when the program ends by itself. Waiting for running commands would have each open shell use up the grace.
+- **Faults of the first fix,** found by an independent check, by a model. A staged service's `start` gave the signal too, so a server that had only been tried saved its old memory over the data that was moved in, and answered clients meanwhile. It is killed again. And a detached shell, which ignores `SIGTERM`, used up the grace and failed the stop. Such a process is no longer waited for. The same test has both.

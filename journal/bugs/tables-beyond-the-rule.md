@@ -8,3 +8,4 @@ Area: Commands and control
 - **Not chosen:** to keep whatever such a link leads to, which would freeze pages and code in silence. Or to exempt `/etc` from the rule for `cp`, which is one more guess.
 - **Tests.** `life::own_files::what_a_link_beneath_a_keep_*` and `an_update_leaves_tables_whose_log_*`.
 - **Cost.** `cp` of a setting into a program that has written anything needs `--release` once. An update looks through the kept folders for links, unless it brings only files that are named one by one.
+- **A fault of the first fix.** An independent check, by a model, put 20,000 links beneath a `--keep`. Clients waited 4 to 6 s for a `cp`, and 60,000 links caused five failovers. The search was quadratic, and had no bound. It now follows 5,000, and beyond those trusts a `--release`, as 0.4 did. Test: `beside_more_kept_links_*`.

@@ -9,3 +9,4 @@ Area: Commands and control
   At first an end under `--restart` showed only in the count of restarts, which rises after their delay: the test missed it in 5 of 9 runs on crowded cores. The command now asks the primary last.
 - **Tests.** `life::reloads::a_wrong_secret_*` and `a_reload_that_ends_*`.
 - **Cost.** A reload takes half a second longer. An unhealthy fleet gets a key in batches too, unless `--canary 0 --healthy-for 0` is given.
+- **Open.** The undo of a reload that ended its program starts that anew. Under `--restart always` it may have come back meanwhile: an independent check, by a model, saw a life of 17 answers ended so. The undo now spares one that is known to have answered, but that script still fails.

@@ -27,3 +27,20 @@ Each check was by a model that wrote none of the code, on real daemons and on co
 | Fixes | What the check found |
 |---|---|
 | A service's calls, and health | Two new bugs in [the wait behind an aborted request](../bugs/aborted-write-behind-a-pooled-one.md), both mended. A returning gateway [still doubles a call](../bugs/call-served-twice-in-a-failover.md). |
+| Bad disks | Two losses, one of them new, and a stall: [a full disk struck off the record](../bugs/primarys-full-disk.md), and [an unread disk that passed for empty](../bugs/failing-disk-after-a-power-cut.md). All three are mended. |
+| Memory | No wrong contents. [A child that missed a signal, and slow steps](../bugs/long-munmap.md), and [torn rows](../bugs/long-proc-files.md). |
+| Updates, stops and moving in | Ten bugs, six of them new. Three lost data, and are mended: [a tried daemon's save](../bugs/restarted-daemon-is-killed.md), [a short grace](../bugs/killed-stop-succeeds.md) and [an old `--overwrite`](../bugs/undone-change-returns.md). |
+| The second site | Two old ways to have both sites answer, and two new refusals of a sound restore. |
+| The order of input, and the scheduler | Two new stalls: [behind heirs](../bugs/overloaded-threads.md), and [under a small CPU limit](../bugs/paused-program-reads-out-of-order.md). |
+
+### Changed tests that check less than before
+
+These checks read each test that the fixes had changed. The others are as strict.
+
+| Test | What it no longer checks |
+|---|---|
+| `reloads::a_secret_and_a_copy_*` | That an executable is never reloaded, but for one that is not named. |
+| `a_recovery_gives_up_the_updates_*` | The advice to undo an unfinished update. |
+| `last_saves::a_command_that_ends_in_sigkill_*` | A short `--grace` that is given to `update` or `rm`. |
+| `secrets::the_specs_of_0_3_*` | Daemons of 0.3 beside ours, which [no longer speak to each other](../decisions/freezing-0.4.md). |
+| `an_export_that_has_no_witness_*` | That case without `--accept-loss`. |

@@ -147,6 +147,16 @@ fn what_a_link_beneath_a_keep_leads_to_changes_only_once_it_is_named_and_no_prop
 }
 
 #[test]
+fn beside_more_kept_links_than_are_followed_only_what_is_released_changes() {
+    let cluster = with_releases("mkdir data pages; echo $v > pages/index", "--keep /app/data -- sleep 600");
+    shell(&cluster, "mkdir data/index; seq -f /store/%g 5001 | xargs ln -s -t data/index");
+    let update = "update app --allow-restart --copy 2:/app";
+    cluster.refused(update, "one of over 5000 kept links");
+    cluster.ok(&format!("{update} --release /app/pages"));
+    assert_eq!(shell(&cluster, "cat pages/index"), "2");
+}
+
+#[test]
 fn a_rollouts_undo_brings_back_only_what_is_the_releases() {
     let script = "mkdir rules log data; for it in $(seq 70); do echo $v > rules/$it.csv; done
         echo \"[ $v = 1 ] && exec sleep 600; cat rules/* | tee -a log/app.log \\$ALSO; exit 1\" > server.sh";

@@ -141,6 +141,7 @@ fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
     let restart = output_through_a_failover(&cluster, "stubborn", "restart -t 1 stubborn");
     let complaint = String::from_utf8_lossy(&restart.stderr);
     assert!(restart.stdout == b"stubborn is restarted\n" && complaint.contains("SIGKILL"), "{restart:?}");
+    assert!(!restart.status.success());
     await_value(own_lines, |lines| *lines == ["up", "term", "up"]);
     cluster.ok("start stubborn");
     cluster.refused("update stubborn --memory 1M", "would be killed");

@@ -41,14 +41,26 @@ pub(super) fn end_of(files: &mut Files, view: &View, path: &[u8]) -> Vec<u8> {
 /// The links beneath kept paths that lead out of them, each with its end. That may be tables or code, so it is neither
 /// kept nor changed until the operator has said which.
 #[derive(Default)]
-pub(super) struct KeptLinks(pub Vec<(Vec<u8>, Vec<u8>)>);
+pub(super) struct KeptLinks {
+    pub found: Vec<(Vec<u8>, Vec<u8>)>,
+    /// There are more than [`MOST_LINKS`], so one may lead anywhere.
+    are_too_many: bool,
+}
+
+/// The program stands still while they are followed, at about 60 µs each.
+const MOST_LINKS: usize = 5000;
 
 impl KeptLinks {
     pub fn find(files: &mut Files, rules: &FileRules) -> Self {
         let (mut found, mut ends) = (Vec::new(), BTreeSet::new());
         let mut remaining = Vec::from_iter(rules.named.keep.iter().map(|it| path_text::to_bytes(it)));
+        let mut followed = 0;
         while let Some(top) = remaining.pop() {
             for link in links_beneath(files, &top) {
+                followed += 1;
+                if followed > MOST_LINKS {
+                    return Self { found, are_too_many: true };
+                }
                 let end = end_of(files, &View::default(), &link);
                 let is_known = ends.contains(&end);
                 let is_settled =
@@ -61,13 +73,18 @@ impl KeptLinks {
                 }
             }
         }
-        Self(found)
+        Self { found, are_too_many: false }
     }
 
     /// To a change of this path.
     pub fn objection(&self, rules: &FileRules, path: &[u8]) -> Option<String> {
+        if self.are_too_many && !is_released_within(rules, path, b"/") {
+            return Some(format!(
+                "one of over {MOST_LINKS} kept links may lead there: --release it if none does"
+            ));
+        }
         let (link, end) =
-            self.0.iter().find(|(_, end)| lies_in(path, end) && !is_released_within(rules, path, end))?;
+            self.found.iter().find(|(_, end)| lies_in(path, end) && !is_released_within(rules, path, end))?;
         let [link, end] = [link, end].map(|it| shown(it));
         Some(format!(
             "the kept link {link} leads there: --keep {end} if that is data, and --release it if not"

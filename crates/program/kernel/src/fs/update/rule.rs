@@ -96,7 +96,7 @@ impl<'a> Rule<'a> {
             true => KeptLinks::default(),
             false => KeptLinks::find(files, &update.rules),
         };
-        diverted.extend(links.0.iter().cloned());
+        diverted.extend(links.found.iter().cloned());
         diverted.retain(|(path, end)| end_of(files, &after, path) != *end);
         let mut judge = Judge { files, written: Written::default(), after, deleted, diverted, links };
         let (mut harms, mut unnamed) = (Vec::new(), Vec::new());
