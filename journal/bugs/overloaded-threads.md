@@ -94,7 +94,9 @@ Twelve earlier runs of the threaded and forking forms had no late write among 26
 ## What is left
 
 Prefork with 0.3 cores undid 2 writes, and with several carriers 5 more were undone. Those were not traced. By reading, a thread that runs on another CPU can take the lock before the heir, who then goes to the back, as on Linux.
-Our highest rate is a fifth to two thirds of Linux's here, so the same load overloads us sooner. A process that reads a request and acts only at the end of its input may be passed, since it looks as if it were leaving.
+Our highest rate is a fifth to two thirds of Linux's here, so the same load overloads us sooner. A process that reads a request and acts only at the end of its input may be passed.
+An independent check, by a model, ran such a forking server while a crowd of 800 left. It had 17 writes undone among 180 resets, against none in 0.4, and 10 among 12 on Linux.
+**In vain:** to count a process as having a request while its connection's last bytes have had no answer. Runs then had 6 or 7 undone, and 6 without that. So its looking as if it were leaving is not the cause, or not the only one.
 
 ## Heirs starved every other thread
 

@@ -25,7 +25,7 @@ Redis ran beside a process that rewrote 50 MB without end, on links of 100 Mbit/
 Each step took a second, and began its 10 ms anew, so input came faster than it went in. Now those 10 ms count from the last sleep, a program that was computing anyway gets only 10 ms more after it has read a step, and a step that ends with no sleep counts by a quarter of its length.
 Two runs then gave a median of 0.18 s, as in 0.4, and longest waits of 1.2 and 1.4 s. Test: `input_does_not_fall_ever_further_*`.
 
-## Open: a stall under a small CPU limit
+## Open: a stall beside a long job
 
-An independent check, by a model, had one client reset with a request unread behind a long job. With `--cpus 0.1` the others waited 6.5 s, against 0.12 s in 0.4. The step's 0.5 s are the program's own, and it gets a tenth of the clock.
+An independent check, by a model, had one client reset with a request unread behind a long job. With `--cpus 0.1` the others waited 6.5 s, against 0.12 s in 0.4. The step's 0.5 s are the program's own, and it gets a tenth of the clock. A program that was paused for rewriting 20 MB over links of 100 Mbit/s kept them waiting for 19 s, until the long job ended.
 To count the clock there would let an aborted write undo a confirmed one again, so the wait stays.

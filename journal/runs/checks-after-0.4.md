@@ -31,7 +31,7 @@ Each check was by a model that wrote none of the code, on real daemons and on co
 | Memory | No wrong contents. [A child that missed a signal, and slow steps](../bugs/long-munmap.md), and [torn rows](../bugs/long-proc-files.md). |
 | Updates, stops and moving in | Ten bugs, six of them new. Three lost data, and are mended: [a tried daemon's save](../bugs/restarted-daemon-is-killed.md), [a short grace](../bugs/killed-stop-succeeds.md) and [an old `--overwrite`](../bugs/undone-change-returns.md). |
 | The second site | Two old ways to have both sites answer, and two new refusals of a sound restore. |
-| The order of input, and the scheduler | Two new stalls: [behind heirs](../bugs/overloaded-threads.md), and [under a small CPU limit](../bugs/paused-program-reads-out-of-order.md). |
+| The order of input, and the scheduler | A stall behind heirs, which is mended, and [an undone write in a forking server](../bugs/overloaded-threads.md#what-is-left), which is not. An open stall [beside a long job](../bugs/paused-program-reads-out-of-order.md). |
 
 ### Changed tests that check less than before
 
@@ -44,3 +44,7 @@ These checks read each test that the fixes had changed. The others are as strict
 | `last_saves::a_command_that_ends_in_sigkill_*` | A short `--grace` that is given to `update` or `rm`. |
 | `secrets::the_specs_of_0_3_*` | Daemons of 0.3 beside ours, which [no longer speak to each other](../decisions/freezing-0.4.md). |
 | `an_export_that_has_no_witness_*` | That case without `--accept-loss`. |
+| `a_program_that_takes_long*` | It was marked, and showed a program that is slow by itself. Its successor has one that we hold. |
+| `input_that_is_steadily_late*` | A program that never sleeps. |
+| The simulator's last requests | Its excuse counts the first bytes of a request that a FIN completes as newer input. |
+| `oversize::the_longest_lists_*` | On a crowded machine the cut-off node may be taken for down before any move, and the test then goes on without one. |

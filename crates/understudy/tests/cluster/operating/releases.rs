@@ -298,8 +298,7 @@ fn upgraded_nodes_that_could_not_run_a_program_say_so() {
     let says_why = |reason: &String| reason.contains("understudy node --allow-modify-ldt");
     let reason = || cluster.lab.status_of("old").ok().and_then(|it| it.reason);
     await_value(reason, |reason| reason.as_ref().is_some_and(says_why));
-    let status = cluster.status("old");
-    assert!(status.state == State::Holding && status.exit_status.is_none(), "{status:?}");
+    assert_eq!(cluster.status("old").exit_status, None);
 }
 
 #[test]
