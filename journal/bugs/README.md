@@ -18,6 +18,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A `cp` of very many files holds up clients](copy-of-many-files.md)
 - [Corners of locks, private mappings, inotify and `SIGIO` differed from Linux](corners-of-memory.md)
 - [After a drain in a crowd, clients that waited to be greeted hung for good](crowd-is-never-greeted.md)
+- [A damaged copy kept a sound backup from being restored](damaged-copy-blocks-a-backup.md)
 - [Drains of a full cluster stall when the host takes its cores away](drain-without-cores.md)
 - [A drill deleted production's backups](drill-prunes-backups.md)
 - [Beside slow disks, no election ever ended](endless-election.md)
@@ -55,6 +56,7 @@ A title tells of what first showed. [That page](../../docs/reference/known-issue
 - [A timer that was set just after the last epoch started over at a move](timer-starts-over.md)
 - [Writes all over a sparse mapped file take seconds, every time](too-many-windows.md)
 - [A primary without a majority used up its packets' tries](tries-spent-without-a-lease.md)
+- [`takeover --undo` woke a service whose address was in use](undo-beside-a-renamed-service.md)
 - [What was undone or refused came back by `apply`, `--undo` or a new service](undone-change-returns.md)
 - [Stalls of over 3 s with no known cause](unexplained-stalls.md)
 - [Two stolen keys can have a service taken for removed](unsigned-tombstones.md)
@@ -206,6 +208,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [A shared folder passed as whole without a cluster's last backup, and twins pruned each other](shared-backup-folder.md)
 - [`update --replicas` waited in silence](silent-resizing.md)
 - [`site rm` deleted the only copies of a lost site's services](site-rm-deletes-copies.md)
+- [A plain `site rm` freed what the standby had taken over](site-rm-ends-a-parting.md)
 - [`rebuild_rate = 150` was 150 bytes a second](size-without-a-unit.md)
 - [Daemons never got through to a slow etcd](slow-etcd-handshakes.md)
 - [Two empty members of etcd and an old one keep different records](split-etcd.md)
@@ -213,6 +216,7 @@ A title tells of what first showed. [That page](../../docs/reference/fault-model
 - [`cp` and `export` of a holding service took an old copy](stale-copy-out.md)
 - [After an old release had finished a stop, a crash was never restarted](stale-stop.md)
 - [A standby that lost its etcd forgot a takeover](standby-forgets-a-takeover.md)
+- [A standby's own service could not come back at its address](standbys-own-service-stays-down.md)
 - [A starved primary stays while its backups' cores are never idle](starved-primary-stays.md)
 - [Sound programs were restarted for the time in which they waited for a core](starved-programs-restarted.md)
 - [`status` said that a service held, when only the operator could not reach its primary](status-of-an-unseen-primary.md)

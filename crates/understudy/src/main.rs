@@ -67,6 +67,7 @@ mod secrets;
 mod selector;
 mod site;
 mod spec;
+mod stand_ins;
 mod status;
 mod system_files;
 mod takeover;

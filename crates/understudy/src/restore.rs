@@ -27,6 +27,7 @@ use crate::operator::{parse_when, print_json, print_table, with_cluster, with_vi
 use crate::program::scratch_blobs;
 use crate::rewind;
 use crate::run::say_if_staged;
+use crate::stand_ins;
 use crate::system_files::{OtherSystem, settle_import, warn_of_lost_files};
 
 const CHECKS_AT_ONCE: usize = 8;
@@ -232,12 +233,17 @@ async fn restore(
     blobs: &BlobStore,
 ) -> Result<()> {
     let prepared = prepare(cluster, source, chosen, arguments, blobs).await;
-    let (imports, networks, given_up) = prepared.context("nothing is restored")?;
+    let (mut imports, networks, given_up) = prepared.context("nothing is restored")?;
+    let origins = match arguments.site_is_off {
+        true => stand_ins::choose(cluster, &mut imports, blobs).await.context("nothing is restored")?,
+        false => BTreeMap::new(),
+    };
     for network in networks {
         cluster.add_network(network).await?;
         say!("services may have addresses in {network}");
     }
     cluster.try_import(&imports).await.context("nothing is restored")?;
+    stand_ins::mark(cluster, &mut imports, &origins).await.context("nothing is restored")?;
     for (name, site) in given_up {
         tell!("note: {name} goes on without --standby {site}, since this cluster has no such site");
     }
@@ -297,13 +303,15 @@ async fn prepare(
     let mut given_up = Vec::new();
     for Import { name, header, restoration, .. } in &mut imports {
         let (standby, (_, particulars)) = (&mut header.spec.standby, &chosen[name]);
+        let restoration = restoration.as_mut().expect("it is a restore");
+        restoration.is_native = arguments.site_is_off && particulars.cluster == Some(cluster.id());
         if arguments.standby.is_some() {
             *standby = None;
             continue;
         }
         let bonds =
             [*standby, particulars.bond, source.last_bond(cluster, &fleet, *name, particulars).await?];
-        restoration.as_mut().expect("it is a restore").standbys = bonds.into_iter().flatten().collect();
+        restoration.standbys = bonds.into_iter().flatten().collect();
         given_up.extend(standby.take_if(|site| !fleet.sites.contains_key(site)).map(|site| (*name, site)));
     }
     Ok((imports, networks, given_up))
@@ -325,8 +333,16 @@ pub async fn check(
         let Particulars { address, network, reserve, asked_cpu, is_stopped, .. } = particulars;
         let (over, takeover, standbys) = (fleet.service_named(name).map(|it| it.id), None, BTreeSet::new());
         let seen_cpu = fetched.header.spec.program.cpu_features.clone();
-        let restoration =
-            Some(Restoration { backup, over, asked_cpu, seen_cpu, is_stopped, takeover, standbys });
+        let restoration = Some(Restoration {
+            backup,
+            over,
+            asked_cpu,
+            seen_cpu,
+            is_stopped,
+            takeover,
+            standbys,
+            is_native: false,
+        });
         let import = Import { address: Some(address), reserve, restoration, ..fetched };
         anyhow::Ok((import, network.filter(|_| !known.iter().any(|it| it.network.contains(&address)))))
     };

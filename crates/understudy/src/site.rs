@@ -169,6 +169,9 @@ async fn remove(cluster: &Cluster, site: SiteName, is_off: bool, delete_copies: 
             cell(taken)
         );
     }
+    if is_standby && !is_off {
+        cluster.require_released_by(site).await?;
+    }
     if let Some((origin, known)) = followed.as_ref().filter(|_| !delete_copies) {
         match objection(cluster, *origin, known, is_off && !is_standby).await? {
             Some(why) if !is_standby => bail!("nothing is deleted, since {why}"),

@@ -283,7 +283,7 @@ async fn give_back(cluster: &Cluster, Arguments { services, from, .. }: &Argumen
     let ledgers = cluster.ledgers().await?;
     let undoing = ledgers.iter().filter(|(_, it)| it.is_undoing());
     let undoing = undoing.filter_map(|(key, _)| Ledger::name_in(key, *from));
-    let mut marked = followed.taken;
+    let mut marked = followed.taken.clone();
     marked.extend(undoing);
     let names = match services.all {
         true => Vec::from_iter(marked.into_iter().filter(|name| fleet.service_named(*name).is_none())),
@@ -295,7 +295,7 @@ async fn give_back(cluster: &Cluster, Arguments { services, from, .. }: &Argumen
         }
     };
     ensure!(!names.is_empty(), "each service that is marked as taken from {from}, if any, exists here");
-    cluster.give_back(origin, &names, followed.generation).await?;
+    cluster.give_back(origin, &names, &followed).await?;
     names.iter().for_each(|name| say!("{name} is {from}'s again, and goes on there if that still has it"));
     Ok(())
 }

@@ -135,6 +135,7 @@ impl Sites {
                     copies,
                     taken,
                     generation: site.titles.generation(),
+                    titles: site.marked(),
                 }
             }
         };

@@ -97,6 +97,14 @@ impl Site {
         claims
     }
 
+    /// The addresses of the names that are marked as taken. For a mark of release 0.4, only its copy says.
+    pub fn marked(&self) -> Titles {
+        let mut marked = self.titles.addresses();
+        marked.extend(self.known_copies().map(|(copy, address)| (copy.name, address)));
+        marked.retain(|(name, _)| self.titles.is_taken(*name));
+        marked
+    }
+
     /// It reads no folder.
     fn known_copies(&self) -> impl Iterator<Item = (StandbyCopy, Ipv4Addr)> {
         let copies =

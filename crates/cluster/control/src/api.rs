@@ -58,6 +58,9 @@ pub struct Restoration {
     /// The sites that could take its service over, then or later, unless the operator has given those up.
     #[serde(default)]
     pub standbys: BTreeSet<model::SiteName>,
+    /// It was saved in this cluster, and the operator says that no client reaches both it and another site.
+    #[serde(default)]
+    pub is_native: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

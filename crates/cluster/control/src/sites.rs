@@ -56,6 +56,9 @@ pub struct Followed {
     pub taken: BTreeSet<ServiceName>,
     /// Of those marks.
     pub generation: u64,
+    /// Where that site's services would answer if those were taken back.
+    #[serde(default)]
+    pub titles: Titles,
 }
 
 /// The latest point of one of another site's services.
@@ -113,6 +116,9 @@ pub struct Takeover {
 pub struct Undo {
     pub site: SiteName,
     pub names: Vec<ServiceName>,
+    /// As in [`Followed`].
+    #[serde(default)]
+    pub titles: Titles,
     pub is_undoing: bool,
     /// As in an [`Admission`](crate::api::Admission).
     pub is_first: bool,
@@ -125,11 +131,19 @@ pub struct Ledger {
     pub used: Option<Time>,
     /// It rises before a mark is taken back and after, so no takeover is admitted that has relied on that mark.
     pub undos: u64,
+    /// While the mark is being taken back: the address at which the other site is about to answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returning: Option<Ipv4Addr>,
 }
 
 impl Ledger {
     pub fn key(site: SiteName, name: ServiceName) -> String {
         format!("{site}.{name}")
+    }
+
+    pub fn subject(key: &str) -> Option<(SiteName, ServiceName)> {
+        let (site, name) = key.split_once('.')?;
+        site.parse().ok().zip(name.parse().ok())
     }
 
     pub fn name_in(key: &str, site: SiteName) -> Option<ServiceName> {
@@ -169,7 +183,7 @@ mod tests {
         let admits = |used: Option<u64>, undos, seen| {
             let takeover =
                 Takeover { site, latest: Time(7), undos: seen, size: Size::default(), is_repeat: false };
-            Ledger { used: used.map(Time), undos }.admit(name, takeover).is_ok()
+            Ledger { used: used.map(Time), undos, returning: None }.admit(name, takeover).is_ok()
         };
         assert!(admits(None, 0, 0) && admits(Some(6), 2, 2));
         assert!(!admits(Some(7), 0, 0) && !admits(Some(8), 0, 0));

@@ -45,6 +45,11 @@ impl Cluster {
         self.decide(Method::POST, "/v1/sites", &site).await
     }
 
+    /// Fails while a standby has, or could take over, a service that this cluster has no more.
+    pub async fn require_released_by(&self, site: SiteName) -> Result<()> {
+        self.decide(Method::POST, "/v1/trials/sites", &site).await
+    }
+
     /// The sites that the archives follow, and why some archives have not answered.
     pub async fn followed(&self, fleet: &Fleet) -> (Vec<(Origin, Followed)>, Vec<anyhow::Error>) {
         let (answers, failures) =
@@ -109,14 +114,20 @@ impl Cluster {
         self.decide(Method::GET, "/v1/takeovers", &()).await
     }
 
-    /// Takes marks back, unless this cluster has a service of one of those names, or they are later than `generation`.
-    pub async fn give_back(&self, origin: Origin, names: &[ServiceName], generation: u64) -> Result<()> {
+    /// Takes marks back, unless this cluster has one of those names or their addresses, or they are later than was `seen`.
+    pub async fn give_back(&self, origin: Origin, names: &[ServiceName], seen: &Followed) -> Result<()> {
         let is_first = self.home.new_cluster_token().exists();
-        let undo = |is_undoing| Undo { site: origin.site, names: names.to_vec(), is_undoing, is_first };
+        let undo = |is_undoing| Undo {
+            site: origin.site,
+            names: names.to_vec(),
+            titles: seen.titles.clone(),
+            is_undoing,
+            is_first,
+        };
         self.decide::<()>(Method::DELETE, "/v1/takeovers", &undo(true)).await?;
         stops::pass(Point::UndoBegun);
         for name in names {
-            self.ask_about::<()>(origin, &format!("histories/{name}/return"), &generation).await?;
+            self.ask_about::<()>(origin, &format!("histories/{name}/return"), &seen.generation).await?;
         }
         self.decide(Method::DELETE, "/v1/takeovers", &undo(false)).await
     }

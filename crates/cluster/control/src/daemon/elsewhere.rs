@@ -12,6 +12,7 @@ use wire::{Credentials, ServiceName};
 use super::mirror::Mirror;
 use crate::api::{Admission, Wanted};
 use crate::fleet::Fleet;
+use crate::sites::Ledger;
 
 /// A service that is about to answer at this site.
 #[derive(Clone, Copy)]
@@ -22,6 +23,8 @@ pub struct Starter {
     pub standby: Option<SiteName>,
     /// It has marked its copy, and has the operator's word that the other site is off.
     pub is_takeover: bool,
+    /// It has answered here at that address before, and has kept it since or has the operator's word.
+    pub is_native: bool,
 }
 
 impl Starter {
@@ -29,7 +32,14 @@ impl Starter {
     pub fn of(admission: &Admission, &Wanted { name, address, ref spec, .. }: &Wanted) -> Option<Self> {
         let (standby, restoration) = (admission.specs.get(spec)?.standby, admission.restorations.get(&name));
         let is_takeover = restoration.is_some_and(|it| it.takeover.is_some());
-        restoration.is_none_or(|it| it.over.is_none()).then_some(Self { name, address, standby, is_takeover })
+        let is_native = restoration.is_some_and(|it| it.is_native);
+        restoration.is_none_or(|it| it.over.is_none()).then_some(Self {
+            name,
+            address,
+            standby,
+            is_takeover,
+            is_native,
+        })
     }
 }
 
@@ -69,7 +79,17 @@ impl<'a> Elsewhere<'a> {
             all.has_origins = true;
             services.iter().for_each(|(name, address)| all.note(*address, Holder::Origin(*site, *name)));
         }
+        for (key, ledger) in &mirror.takeovers {
+            if let Some((address, (site, name))) = ledger.returning.zip(Ledger::subject(key)) {
+                all.note(address, Holder::Origin(site, name));
+            }
+        }
         all
+    }
+
+    /// One that a standby has taken over, or still could, though no service here need have it.
+    pub fn name_held_by(&self, site: SiteName) -> Option<ServiceName> {
+        self.names.iter().find(|(_, sites)| sites.contains(&site)).map(|(name, _)| *name)
     }
 
     fn note(&mut self, address: Ipv4Addr, holder: Holder) {
@@ -87,7 +107,7 @@ impl<'a> Elsewhere<'a> {
 
     pub fn require_free(
         &self,
-        Starter { name, address, standby, is_takeover }: Starter,
+        Starter { name, address, standby, is_takeover, is_native }: Starter,
     ) -> Result<(), String> {
         // One with the same standby holds until that has answered for its name.
         let stands_in_the_way = |site: &&SiteName| {
@@ -101,9 +121,10 @@ impl<'a> Elsewhere<'a> {
             Holder::Standby(site, other) if other != name => {
                 Err(format!("{name} can't have {address}, which was {other}'s, since {}", self.explain(site, other)))
             }
-            Holder::Origin(site, other) if !is_takeover => Err(format!(
+            Holder::Origin(site, other) if !(is_takeover || is_native && other != name) => Err(format!(
                 "{name} can't have {address}, since {other} has that at {site}, and both sites would answer. Choose \
-                 another address. To go on in the place of {other}, see `understudy takeover {other} --from {site}`"
+                 another address. To go on in the place of {other}, see `understudy takeover {other} --from {site}`. \
+                 To restore this cluster's own service of another name there, if no client reaches both, add --site-is-off"
             )),
             _ => Ok(()),
         })

@@ -28,6 +28,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
         .route("/v1/trials", post(admission::try_out))
         .route("/v1/trials/updates", post(revisions::try_out))
+        .route("/v1/trials/sites", post(sites::try_removal))
         .route("/v1/options", get(revisions::saves_all_options))
         .route("/v1/sites", post(sites::add))
         .route("/v1/takeovers", delete(sites::undo))

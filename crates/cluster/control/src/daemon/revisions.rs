@@ -50,7 +50,9 @@ pub async fn revise(
             }
             if matches!(revision.change, Change::Start) && service.is_staged() && !service.is_withdrawn {
                 let &Service { name, address, standby, .. } = service;
-                let starter = Starter { name, address: Some(address), standby, is_takeover: false };
+                let is_native = service.history.has_served;
+                let starter =
+                    Starter { name, address: Some(address), standby, is_takeover: false, is_native };
                 Elsewhere::new(mirror, &view.credentials).require_free(starter).map_err(Failure::Refused)?;
             }
             apply(mirror, service, current, &revision, changes).map(Some)
@@ -126,6 +128,7 @@ fn apply(
         Change::Start if was_staged => service = restaged(mirror, before, current, false, changes)?,
         _ => {}
     }
+    service.history.has_served |= matches!(revision.change, Change::Stage) && !was_staged;
     let intent = &mut service.intent;
     intent.is_removal = is_removal;
     match &revision.change {

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::addresses::doubt_of_absence;
 use super::api::Api;
+use super::elsewhere::Elsewhere;
 use super::mirror::Mirror;
 use super::view::PATIENCE;
 use crate::fleet::sites::Site;
@@ -31,6 +32,20 @@ pub async fn add(State(api): State<Api>, Json(site): Json<SiteName>) -> Result<J
     plan.await.map(Json)
 }
 
+/// Refuses while a standby's removal would free a name. One that is in touch lets go within moments.
+pub async fn try_removal(State(api): State<Api>, Json(site): Json<SiteName>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let held = |mirror: &Mirror| Elsewhere::new(mirror, &view.credentials).name_held_by(site);
+    let _ = timeout(PATIENCE, view.mirror.clone().wait_for(|it| held(it).is_none())).await.is_ok();
+    let name = held(&view.mirror.borrow());
+    name.map_or(Ok(Json(())), |name| {
+        Err(Failure::Refused(format!(
+            "{site} may take over an earlier service named {name}, or may have done so, and that could then start here \
+             too. Try again once {site} has heard of its removal. If it is off for good, add --site-is-off"
+        )))
+    })
+}
+
 /// By their [keys](Ledger::key).
 pub async fn ledgers(State(api): State<Api>) -> Result<Json<BTreeMap<String, Ledger>>, Failure> {
     let view = api.view().await?;
@@ -40,18 +55,26 @@ pub async fn ledgers(State(api): State<Api>) -> Result<Json<BTreeMap<String, Led
 /// Says that the marks of some names are about to be taken back, or have been.
 pub async fn undo(
     State(api): State<Api>,
-    Json(Undo { site, names, is_undoing, is_first }): Json<Undo>,
+    Json(Undo { site, names, titles, is_undoing, is_first }): Json<Undo>,
 ) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
     let doubt = |mirror: &Mirror| doubt_of_absence(mirror, is_first).filter(|_| is_undoing);
     let _ = timeout(PATIENCE, view.mirror.clone().wait_for(|it| doubt(it).is_none())).await.is_ok();
     let noted = view.change(None, |mirror, changes| {
-        let lost = mirror.registry.believed().filter(|it| mirror.may_be_running(it)).map(|it| it.name);
-        let held = mirror.fleet.unrecorded().flat_map(|ahead| ahead.values().map(|it| it.name));
-        let mut present = mirror.fleet.services.values().map(|it| it.name).chain(lost).chain(held);
-        if let Some(name) = present.find(|it| is_undoing && names.contains(it)) {
+        let lost =
+            mirror.registry.believed().filter(|it| mirror.may_be_running(it)).map(|it| (it.name, it.address));
+        let held = mirror.fleet.unrecorded().flat_map(|ahead| ahead.values().map(|it| (it.name, it.address)));
+        let present = mirror.fleet.services.values().map(|it| it.known_as()).chain(lost).chain(held);
+        let returning = titles.iter().filter(|(name, _)| names.contains(name));
+        let owners = BTreeMap::from_iter(returning.map(|&(name, address)| (address, name)));
+        for (name, address) in present.filter(|_| is_undoing) {
+            let clash = match owners.get(&address) {
+                _ if names.contains(&name) => "exists".to_owned(),
+                Some(owner) => format!("has the address of {owner}"),
+                None => continue,
+            };
             return Err(Failure::Refused(format!(
-                "{name} exists here, and both sites would answer: `understudy rm {name}` first"
+                "{name} {clash} here, and both sites would answer: `understudy rm {name}` first"
             )));
         }
         if let Some(why) = doubt(mirror) {
@@ -60,7 +83,9 @@ pub async fn undo(
         for &name in &names {
             let ledger = mirror.ledger(site, name);
             let undos = ledger.undos + u64::from(ledger.is_undoing() != is_undoing);
-            changes.put_ledger(site, name, Ledger { undos, ..ledger });
+            let address = titles.iter().find(|it| it.0 == name).map(|it| it.1);
+            let returning = address.or(ledger.returning).filter(|_| is_undoing);
+            changes.put_ledger(site, name, Ledger { undos, returning, ..ledger });
         }
         Ok(())
     });

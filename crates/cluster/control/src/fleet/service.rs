@@ -97,6 +97,9 @@ pub struct History {
     /// The latest revisions that a recovery has given up, since its copy had missed them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_up: Option<std::ops::RangeInclusive<u64>>,
+    /// Whether it had its address before `stop --staged` withdrew that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_served: bool,
     /// If it has gone on from another site's copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub takeover: Option<crate::sites::Takeover>,

@@ -1,8 +1,9 @@
 //! No command starts what the other site has, or deletes all that is left of it, without a word of its own.
 
+use std::fs;
 use std::io::{ErrorKind, Read};
 
-use lab::dev::Layout;
+use lab::dev::{Layout, Machine};
 use sabotage::stops::Point;
 
 use super::{FOR_GOOD, Sites, await_copy, copy_of, count, interrupt, join};
@@ -19,6 +20,9 @@ fn all_refused(site: &TestCluster, commands: &[&str], why: &str) {
 #[test]
 fn no_command_gives_out_the_address_of_a_standbys_copy() {
     let Sites { east, west } = &Sites::linked(|layout| layout, |layout| layout);
+    west.ok("run own --address 10.200.0.1 -- sleep 600");
+    west.ok("backup own --to own");
+    west.ok("rm own");
     west.ok("run early --staged --address 10.200.0.1 -- sleep 600");
     west.ok("run small -- sleep 600");
     west.ok("export small small.export");
@@ -38,11 +42,19 @@ fn no_command_gives_out_the_address_of_a_standbys_copy() {
         "import third small.export --address 10.200.0.1",
         "restore kv --site east --as drill --address 10.200.0.1",
         "restore kv --from backups --site-is-off --standby none",
+        "restore own --from own",
     ];
     all_refused(west, &commands, "kv has that at east");
+    west.ok("restore own --from own --site-is-off");
+    west.ok("stop own --staged");
+    west.ok("start own");
+    west.ok("rm own");
     west.ok("restore kv --site east --as drill");
     assert!(west.status("drill").address.octets()[2] > 0, "east is about to give that out");
     west.ok(&format!("takeover kv --from east {FOR_GOOD}"));
+    west.ok("rm kv");
+    west.ok("run renamed --address 10.200.0.1 -- sleep 600");
+    west.refused("takeover kv --from east --undo", "renamed has the address of kv");
 }
 
 #[test]
@@ -66,7 +78,11 @@ fn a_removed_service_stays_its_standbys_until_that_has_let_go_or_is_removed() {
         "import kv kv.export",
         "restore kv --from backups",
     ];
-    all_refused(east, &commands, "west may take over an earlier service named kv");
+    all_refused(
+        east,
+        &[&commands[..], &["site rm west"]].concat(),
+        "west may take over an earlier service named kv",
+    );
     west.ok(&format!("takeover kv --from east {FOR_GOOD}"));
 
     // Only west remembers it now.
@@ -123,8 +139,25 @@ fn ending_the_wait_for_a_lost_site_deletes_none_of_its_copies() {
     west.run_redis("orders", "--standby east");
     west.ok("run spare --standby east -- sleep 600");
     assert_eq!(count(west, "orders"), 1);
-    ["orders", "spare"].iter().for_each(|name| await_copy(east, "west", name));
+    west.run_redis("depot", "--standby east");
+    assert_eq!(count(west, "depot"), 1);
+    west.ok(&format!("backup depot --to {}", east.scratch("backups").display()));
+    ["orders", "spare", "depot"].iter().for_each(|name| await_copy(east, "west", name));
     west.ok("dev fault kill all");
+
+    // A backup stands in for a copy that is damaged.
+    for file in fs::read_dir(east.lab.disk(Machine::Archive(1)).join("sites/west/histories/depot")).unwrap() {
+        let path = file.unwrap().path();
+        if let Some(mut bytes) = fs::read(&path).ok().filter(|it| it.len() > 100_000) {
+            bytes[50_000] ^= 0xff;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    east.refused(&format!("takeover depot --from west {FOR_GOOD}"), "nothing is taken over");
+    east.ok("restore depot --from backups --site-is-off");
+    assert_eq!(count(east, "depot"), 2);
+    await_value(|| copy_of(east, "west", "depot"), |it| it["state"] == "taken");
+
     east.ok("site rm west --site-is-off");
     east.ok("update own --standby none");
     east.refused("site rm west --site-is-off", "  orders, as of");
