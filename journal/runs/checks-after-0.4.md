@@ -30,7 +30,7 @@ Each check was by a model that wrote none of the code, on real daemons and on co
 | Bad disks | Two losses, one of them new, and a stall: [a full disk struck off the record](../bugs/primarys-full-disk.md), and [an unread disk that passed for empty](../bugs/failing-disk-after-a-power-cut.md). All three are mended. |
 | Memory | No wrong contents. [A child that missed a signal, and slow steps](../bugs/long-munmap.md), and [torn rows](../bugs/long-proc-files.md). |
 | Updates, stops and moving in | Ten bugs, six of them new. Three lost data, and are mended: [a tried daemon's save](../bugs/restarted-daemon-is-killed.md), [a short grace](../bugs/killed-stop-succeeds.md) and [an old `--overwrite`](../bugs/undone-change-returns.md). |
-| The second site | Two old ways to have both sites answer, and two new refusals of a sound restore. |
+| The second site | Two old ways to have both sites answer, and two new refusals of a sound restore. All four are mended, with corners left. |
 | The order of input, and the scheduler | A stall behind heirs, which is mended, and [an undone write in a forking server](../bugs/overloaded-threads.md#what-is-left), which is not. An open stall [beside a long job](../bugs/paused-program-reads-out-of-order.md). |
 
 ### Changed tests that check less than before
