@@ -12,7 +12,7 @@ Area: Disks and files
 - **Figures.** Six writers and a service of 100 MB ran in 490 to 650 MB on each node, on three crowded cores, one run each. Release 0.4 reached the machines' 1,028 MB, and 9 replicas were killed.
   With 16 MB held, the peak was 850 to 870, and with 4 MB it was 730 to 840. That is still up to half as much again. Each starting replica has a segment in memory, and the rest was not traced.
 - **Test.** `long_log` in `hosting`, which measures the process's peak.
-- **Cost.** A long log is read twice. A replica with a small image applies it before its first hello, and not after. A peer that lacks more than that end gets the lines that have changed, and not entries.
+- **Cost.** A long log is read twice. That is probably why a busy service of 200 MB now waits 1.9 to 2.0 s after a restart of all its machines, against 1.3 to 1.4, in four runs each. A replica with a small image applies it before its first hello, and not after. A peer that lacks more than that end gets the lines that have changed, and not entries.
 - **Left.** If an entry can't be applied yet, for a lost base file or a disk that takes no files, the whole log is held as before. So is that of a kept copy, or of files that were set aside, while it is read.
   With a small image, that second try comes after one sync of the disk, however slow that is.
 - **Our mistake.** At first a load in the background also gave up after a second, which ended its process before the others had rallied. An independent check, by a model, saw one slow disk hold a service for 14 to 19 s. Such a load now waits. Test: `a_load_in_the_background_waits_*` in `image`.

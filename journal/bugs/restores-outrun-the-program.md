@@ -20,3 +20,6 @@ Three calls in four were the C library asking for the process's own ids. It now 
 
 The short cases of `tests/sandbox/patches.c` used to end before their first restore, so their `::restored` twins tested nothing more. Each now sleeps for ten intervals where a restore matters most.
 Waiting for a patch to go would have proved the restore, but on a crowded machine few lives were long enough to make the patch first, and one case ran past two minutes.
+
+With the scheduler's [bounds on every lead](overloaded-threads.md), `no_fork_escapes_the_kill_of_its_group::restored` never ended in about one run of three on a busy machine. A life ends 2 ms after its first call, and the same two of ten processes made their calls in each.
+About one life in eight now waits 32 ms for the others. Which of the new rules favours those two was not traced.

@@ -48,3 +48,28 @@ These checks read each test that the fixes had changed. The others are as strict
 | `input_that_is_steadily_late*` | A program that never sleeps. |
 | The simulator's last requests | Its excuse counts the first bytes of a request that a FIN completes as newer input. |
 | `oversize::the_longest_lists_*` | On a crowded machine the cut-off node may be taken for down before any move, and the test then goes on without one. |
+
+### Scripts that were adapted
+
+A reload now changes only the paths that are [named for it](../decisions/named-reloads.md). So two scripts that showed bugs in 0.4 no longer set themselves up: that of a reload which ends its program, and that of an undo which repeats a refused update.
+Copies with `--reload-path` added, and the same demands, pass.
+
+### What was not done
+
+- The new and changed cluster tests ran 2 to 13 times each, not 20. Most tests of updates, sites and disks were not seen to fail without their fixes.
+- No cost was measured on a quiet machine beside 0.4. The compiler's profile was renewed on a crowded one.
+- The campaign has no restores or takeovers, and neither `make simulate` nor the long soaks were run.
+- The fixes for what these checks found have had no check of their own.
+
+### Tests that failed
+
+| Test | Cause |
+|---|---|
+| `oversize::the_longest_lists_*` | It waited for one service's move, which the drain had put behind moves to a node that was cut off. |
+| `life::rewinds::either_of_two_archives_*` | It listed an archive's points after it had damaged them. |
+| `life::unasked::cp_and_export_*` | It lacked the `--accept-loss` that `export` now takes. |
+| `upgraded_nodes_that_could_not_run_*` | A stricter draft demanded `holding`, and `status` says `degraded` of a primary that may not run its program. That is open. |
+| A drain of a full cluster, a young Java server, and a campaign's round | Waits of 3 to 5.6 s, while a benchmark and the sandbox's tests ran on their cores. In the campaign a close waited for Redis's saving child. All three passed on cores of their own. |
+| `no_fork_escapes_*::restored` | [A process never got to its call](../bugs/restores-outrun-the-program.md) between two restores. |
+| `power::in_disk_mode_a_power_cut_of_the_whole_site_*` | One wait of 3.13 s, and **no cause found.** Seven more runs on cores of their own had 1.7 to 2.1 s, three of them with that seed, and five from before the fixes had 1.9 to 2.0. Two beside other load had 3.7 and 4.8. |
+| `power::a_service_answers_in_time_*` | 3.5 s, with other programs on its cores. It has [less room than before](../bugs/restart-needs-more-memory.md). |
